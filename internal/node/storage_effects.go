@@ -51,7 +51,15 @@ func (s *storage) RunCachedJobs(host *replication.CopyManager) bool {
 }
 
 func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
+	if state := s.states.GetState(); state == nil || !hasOtherCopies(state.GetShard(shard)) {
+		s.log.RequireMarker()
+	}
 	s.log.Append(shard, copyID, entries, committed)
+}
+
+// hasOtherCopies reports whether a write to shard, which may be nil, will survive a disk that reverts a synced batch.
+func hasOtherCopies(shard *protocol.Shard) bool {
+	return shard.GetTargetCopyCount() > 1 && len(shard.GetInSync()) > 1
 }
 
 func (s *storage) AppendCommitRecord(copyID protocol.CopyID, seqNo uint64) {

@@ -13,11 +13,13 @@ const rollbackSentinelGeneration = 0
 // logBounds is what the files outside the log's directory require of its segments.
 type logBounds struct {
 	syncMarker
-	// isMarkerLost means that a later marker may have existed. A power loss tears a batch or a marker, but
-	// never both, so every defect is then damage.
+	// isMarkerLost means that a later marker may have existed. Without hasLazyMarker, a power loss tears a batch
+	// or a marker, but never both, so every defect is then damage.
 	isMarkerLost bool
 	// hasFiller means that the newest segment's unused space is not zero.
 	hasFiller bool
+	// hasLazyMarker means that batches after the marker may have been reported.
+	hasLazyMarker bool
 }
 
 // getSyncedSize returns the size of the newest segment's prefix in which a defect is no torn write.
@@ -25,7 +27,12 @@ func (b *logBounds) getSyncedSize(generation uint64, data []byte, records []scan
 	if generation == b.generation {
 		size = int(b.syncedSize)
 	}
-	if b.isMarkerLost {
+	if b.hasLazyMarker {
+		// A segment after the range has no reported batch, and its filler is complete only if it has a record.
+		if generation>>32 <= b.last || b.isMarkerLost && len(records) > 0 {
+			size = extendSyncedSize(generation, data, records, size)
+		}
+	} else if b.isMarkerLost {
 		size = max(size, roundUpToBlock(getEndOffset(records)))
 		if b.hasFiller && isZeroSector(data[min(size, len(data)):]) {
 			size += blockSize
@@ -42,7 +49,7 @@ func isZeroSector(data []byte) bool {
 func (l *Log) loadBounds(generations []uint64) (*logBounds, error) {
 	f := &l.rangeFile
 	marker, validSlotCount, markerError := f.marker.readMarker()
-	bounds := &logBounds{syncMarker: marker, isMarkerLost: validSlotCount < markerSlotCount, hasFiller: l.options.ExpectsSyncMarker}
+	bounds := &logBounds{syncMarker: marker, isMarkerLost: validSlotCount < markerSlotCount, hasFiller: l.options.ExpectsSyncMarker, hasLazyMarker: l.options.HasLazyMarker}
 	if errors.Is(markerError, fs.ErrNotExist) {
 		bounds.isMarkerLost, markerError = l.options.ExpectsSyncMarker, nil
 	}
@@ -51,7 +58,7 @@ func (l *Log) loadBounds(generations []uint64) (*logBounds, error) {
 			return nil, err
 		}
 	}
-	if err := f.openExistingFile(); err != nil {
+	if err := f.openExistingFile(l.wrapWithRetries); err != nil {
 		return nil, err
 	}
 	recorded, isRangeValid, rangeError := f.readRange()

@@ -19,7 +19,14 @@ type crashImage struct {
 	fileSystem *vfs.MemFS
 	flushed    flushedSeqNos
 	// versions has, per copy, its whole log at the last confirmed sync and after each later append.
-	versions map[protocol.CopyID][][]protocol.Entry
+	versions      map[protocol.CopyID][][]protocol.Entry
+	hasLazyMarker bool
+}
+
+func (i *crashImage) newOptions(fileSystem vfs.FS) Options {
+	options := newTestOptions(fileSystem)
+	options.HasLazyMarker = i.hasLazyMarker
+	return options
 }
 
 // crashRecorder takes a crash image before every operation that modifies the file system.
@@ -35,7 +42,7 @@ func (r *crashRecorder) recordImage(operation errorfs.Op) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		config := vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 50, 100}[r.random.IntN(4)], RNG: r.random}
-		r.images = append(r.images, crashImage{r.current.fileSystem.CrashClone(config), maps.Clone(r.current.flushed), maps.Clone(r.current.versions)})
+		r.images = append(r.images, crashImage{r.current.fileSystem.CrashClone(config), maps.Clone(r.current.flushed), maps.Clone(r.current.versions), r.current.hasLazyMarker})
 	}
 	return nil
 }
@@ -47,7 +54,7 @@ func (r *crashRecorder) updateModel(update func(*crashImage)) {
 }
 
 func (r *crashRecorder) openRecordedLog(t *testing.T) *fixture {
-	return openFixture(t, newTestOptions(errorfs.Wrap(r.current.fileSystem, errorfs.InjectorFunc(r.recordImage))), maps.Clone(r.current.flushed))
+	return openFixture(t, r.current.newOptions(errorfs.Wrap(r.current.fileSystem, errorfs.InjectorFunc(r.recordImage))), maps.Clone(r.current.flushed))
 }
 
 // runRandomBatch appends to and truncates the given copies, and flushes all but copy 1.
@@ -80,8 +87,8 @@ func (r *crashRecorder) runRandomBatch(log *fixture, random *rand.Rand, copyIDs 
 
 // checkRecovery opens the image twice, with a power loss in between: the first result is durable.
 func (i *crashImage) checkRecovery(t *testing.T) {
-	log := openFixture(t, newTestOptions(i.fileSystem), i.flushed)
-	reopened := openFixture(t, newTestOptions(cloneSyncedFiles(i.fileSystem)), i.flushed)
+	log := openFixture(t, i.newOptions(i.fileSystem), i.flushed)
+	reopened := openFixture(t, i.newOptions(cloneSyncedFiles(i.fileSystem)), i.flushed)
 	for copyID, versions := range i.versions {
 		var actual []protocol.Entry
 		if recovered := log.recovered[copyID]; recovered != nil {
@@ -107,12 +114,12 @@ func (i *crashImage) checkRecovery(t *testing.T) {
 // Copy 1 is never flushed, so its entries survive only by being appended again as the log wraps.
 func TestCrashAtEveryFileOperation(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			recorder := &crashRecorder{random: rand.New(rand.NewPCG(seed, 1)), current: crashImage{
-				vfs.NewCrashableMem(), flushedSeqNos{}, map[protocol.CopyID][][]protocol.Entry{1: {nil}, 2: {nil}, 3: {nil}},
+				vfs.NewCrashableMem(), flushedSeqNos{}, map[protocol.CopyID][][]protocol.Entry{1: {nil}, 2: {nil}, 3: {nil}}, seed >= 3,
 			}}
 			for range 3 {
 				log := recorder.openRecordedLog(t)

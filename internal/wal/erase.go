@@ -16,8 +16,7 @@ const erasePollInterval = 10 * time.Millisecond
 var errErasureWithoutSpace = errors.New("the disk has no space for a new log segment")
 
 // EraseHistory returns once no file holds the bytes of an entry that had been flushed before the call.
-// It deletes all current segments, whatever their retention, because a recycled one keeps old bytes. It
-// waits for pins.
+// It deletes all current segments, whatever their retention. It waits for pins.
 func (l *Log) EraseHistory(ctx context.Context) error {
 	l.mutex.Lock()
 	l.isErasureRequested = true

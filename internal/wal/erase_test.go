@@ -181,7 +181,7 @@ func TestErasureDoesNotBlockTheWriterWithZeros(t *testing.T) {
 			}
 			return nil
 		}))), nil)
-		for seqNo := uint64(1); f.active == nil || !f.active.isRecycled; seqNo++ {
+		for seqNo := uint64(1); f.active == nil || f.active.segment.getSequenceNumber() < 8; seqNo++ {
 			f.appendEntries(1, 1, seqNo, 1)
 			f.MarkFlushed(flushedSeqNos{1: seqNo})
 			f.syncLog()

@@ -1,9 +1,9 @@
 // Package wal is a node's write-ahead log: one group-committed sequence of records for all copies,
 // stored in preallocated, recycled segments.
 //
-// Callers encode records into a buffer. The writer goroutine writes that buffer with one fdatasync,
-// records that in the sync marker with another, and indexes it. The maintenance goroutine prepares the next segment, saves the indexes of closed
-// segments and enforces retention. No goroutine holds Log.mutex during I/O.
+// Callers encode records into a buffer. The writer goroutine writes that buffer with one fdatasync, and indexes it.
+// The sync marker records that with another, usually later (see lazy_marker.go). The maintenance goroutine prepares the next
+// segment, saves the indexes of closed segments and enforces retention. No goroutine holds Log.mutex during I/O.
 package wal
 
 import (
@@ -49,6 +49,9 @@ type Options struct {
 	// ExpectsSegmentRange and ExpectsSyncMarker mean that every release that can have written the log
 	// records these, so that their absence is a loss.
 	ExpectsSegmentRange, ExpectsSyncMarker bool
+	// HasLazyMarker means that an earlier process can have called EnableLazyMarker, and that no release before 0.5.0 has
+	// written the log since. Open then finds the reported batches by their filler, and calls EnableLazyMarker.
+	HasLazyMarker bool
 	// IsFlushedSeqNoUnknown has the copies whose engine position is unreadable. Entries that seem to be missing
 	// may be flushed, so Open records no damage for them, and the log keeps the later ones.
 	IsFlushedSeqNoUnknown map[protocol.CopyID]bool
@@ -96,9 +99,12 @@ type copyState struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	options   Options
-	directory directory
-	rangeFile rangeFile
+	options    Options
+	directory  directory
+	rangeFile  rangeFile
+	lazyMarker lazyMarker
+	// isRunning is false during Open.
+	isRunning bool
 
 	writerWakeup, maintenanceWakeup chan struct{}
 	writerDone, maintenanceDone     chan struct{}
@@ -121,6 +127,8 @@ type Log struct {
 	// Records are numbered consecutively within a process.
 	appendedRecordCount, syncedRecordCount uint64
 	requestedBatch                         uint64
+	// markedRecordNumber is that of the latest record whose batch must wait for the sync marker.
+	markedRecordNumber uint64
 	// requestTime and writingRequestTime are the times of the oldest Sync call that the writer has
 	// not taken, and of the oldest that it is serving. They are zero if there is none.
 	requestTime, writingRequestTime time.Time
@@ -235,7 +243,7 @@ func (l *Log) discountPendingSyncs(duration time.Duration) {
 }
 
 // GetPendingSyncDuration returns the age of the oldest unanswered Sync call, or zero. It counts only one of
-// each batch's two fsyncs, so that the second does not make a slow disk look hung.
+// a batch's fsyncs, so that the marker's does not make a slow disk look hung.
 func (l *Log) GetPendingSyncDuration() time.Duration {
 	l.mutex.Lock()
 	oldest := cmp.Or(l.writingRequestTime, l.requestTime)
@@ -269,6 +277,7 @@ func (l *Log) Close() error {
 	channels.SendSignal(l.writerWakeup)
 	<-l.maintenanceDone
 	<-l.writerDone
+	<-l.lazyMarker.done
 	return l.closeFiles()
 }
 

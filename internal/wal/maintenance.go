@@ -11,10 +11,9 @@ import (
 const (
 	// A process starts with a segment of initialSegmentSize, so that an idle node uses little disk
 	// space. Each new segment is segmentGrowthFactor times larger, up to Options.SegmentSize.
-	initialSegmentSize   = 256 << 10
-	segmentGrowthFactor  = 4
-	noSpaceRetryInterval = 100 * time.Millisecond
-	// zeroingPause separates the writes that fill a new segment, which would delay syncs if they came in one burst.
+	initialSegmentSize  = 256 << 10
+	segmentGrowthFactor = 4
+	// zeroingPause separates the writes that fill a segment, which would delay syncs if they came in one burst.
 	zeroingPause = 20 * time.Millisecond
 )
 
@@ -54,7 +53,7 @@ func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	if err := l.removeDamagedFiles(); err != nil {
 		return 0, err
 	}
-	delay, err := l.trimOldestSegment()
+	delay, err := l.trimOldestSegment(pauseZeroing)
 	if err != nil {
 		return 0, err
 	}
@@ -94,11 +93,12 @@ func (l *Log) createSpareIfNeeded(pause func()) error {
 	return err
 }
 
-// canPauseZeroing reports whether the spare will not be needed soon.
+// canPauseZeroing reports whether nothing waits for the spare, or for the trimming and erasure that follow it.
 func (l *Log) canPauseZeroing() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.isSpareUrgent && !l.isClosing
+	isErasing := l.isErasureRequested || l.trimmingSequenceNumber != 0 && l.trimmingSequenceNumber <= l.erasedSequenceNumber
+	return !l.isSpareUrgent && !l.isClosing && !l.isDiskFull && !isErasing && l.getTotalSize() <= l.maxSize
 }
 
 func (l *Log) getNextGeneration() uint64 {

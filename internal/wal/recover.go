@@ -43,6 +43,7 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		maintenanceWakeup: make(chan struct{}, 1),
 		writerDone:        make(chan struct{}),
 		maintenanceDone:   make(chan struct{}),
+		lazyMarker:        lazyMarker{wakeup: make(chan struct{}, 1), done: make(chan struct{})},
 		retention:         retentionState{nextSegmentSize: min(initialSegmentSize, options.SegmentSize)},
 		copies:            map[protocol.CopyID]*copyState{},
 		pins:              map[uint64]pin{},
@@ -54,12 +55,16 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		syncedRecordCount:   1,
 	}
 	log.spareChanged.L, log.rangeFile.directory, log.rangeFile.marker.directory = &log.mutex, log.directory, log.directory
+	log.rangeFile.marker.wrapFile = log.wrapWithRetries
 	recovered, err := log.recoverCopies(flushed)
 	if err != nil {
 		_ = log.closeFiles()
 		return nil, nil, fmt.Errorf("open log in %s: %w", options.Directory, err)
 	}
+	log.isRunning = true
+	log.lazyMarker.isEnabled.Store(options.HasLazyMarker)
 	go log.runWriter()
+	go log.runMarkerWriter()
 	go log.runMaintenance()
 	return log, recovered, nil
 }

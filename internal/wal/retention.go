@@ -76,7 +76,7 @@ func (l *Log) HasWritableSegment() bool {
 // trimOldestSegment recycles or removes the oldest segment if retention allows that, and returns
 // the delay until the next attempt. Segments are trimmed in order, so a record that discards
 // entries outlives them.
-func (l *Log) trimOldestSegment() (time.Duration, error) {
+func (l *Log) trimOldestSegment(pause func()) (time.Duration, error) {
 	l.mutex.Lock()
 	if delay := l.getExpiryDelay(); delay > 0 {
 		l.mutex.Unlock()
@@ -92,7 +92,7 @@ func (l *Log) trimOldestSegment() (time.Duration, error) {
 	isErased := l.isErased(oldest)
 	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize && !isErased || len(l.segments) == 0)
 	l.mutex.Unlock()
-	if err := l.discardSegment(oldest, isRecycled, isErased); err != nil {
+	if err := l.discardSegment(oldest, isRecycled, pause); err != nil {
 		return 0, err
 	}
 	l.mutex.Lock()
@@ -101,8 +101,8 @@ func (l *Log) trimOldestSegment() (time.Duration, error) {
 	return 0, nil
 }
 
-// discardSegment removes the file of the oldest segment, or makes it the spare.
-func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool) error {
+// discardSegment removes the file of the oldest segment, or makes it the spare. pause is that of growFile.
+func (l *Log) discardSegment(oldest *segment, isRecycled bool, pause func()) error {
 	if err := l.rangeFile.updateRange(func(r *segmentRange) { r.first = oldest.getSequenceNumber() + 1 }); err != nil {
 		return err
 	}
@@ -118,14 +118,27 @@ func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool) error {
 	} else if err != nil {
 		return err
 	}
-	if isErased {
-		spare.capacity = 0 // growFile then overwrites the old records.
-		if err := spare.growFile(int(oldest.fileSize), nil); err != nil {
-			return errors.Join(err, spare.file.Close())
-		}
+	return l.refillSpare(spare, int(oldest.fileSize), pause)
+}
+
+// refillSpare overwrites a recycled segment with filler, and publishes it. Without space for that, which a copy-on-write
+// file system needs, it removes the file to free some. It keeps the log's last file, and waits.
+func (l *Log) refillSpare(spare *segmentWriter, capacity int, pause func()) error {
+	l.mutex.Lock()
+	isLastFile := len(l.segments) == 0
+	l.mutex.Unlock()
+	file := spare.file
+	if isLastFile {
+		spare.file = l.wrapWithRetries(file)
 	}
-	l.publishSpare(spare)
-	return nil
+	err := spare.growFile(capacity, pause)
+	if spare.file = file; err == nil {
+		l.publishSpare(spare)
+		return nil
+	} else if isNoSpaceError(err) && !isLastFile {
+		return errors.Join(file.Close(), l.directory.removeSegment(spare.segment.generation))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // getExpiryDelay returns how long the oldest segment is still retained. It requires l.mutex.

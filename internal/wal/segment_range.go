@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -56,6 +55,7 @@ func (l *Log) RecordSegmentRange() error {
 	if err := errors.Join(f.writeRange(), f.directory.getParent().syncDirectory()); err != nil {
 		return errors.Join(err, f.closeFile(), f.directory.removePath(f.getPath()))
 	}
+	f.file = l.wrapWithRetries(f.file)
 	return f.directory.removeFile(rollbackSentinelGeneration, indexSuffix)
 }
 
@@ -77,13 +77,17 @@ func (f *rangeFile) closeFile() error {
 	return file.Close()
 }
 
-func (f *rangeFile) openExistingFile() error {
+func (f *rangeFile) openExistingFile(wrapFile func(vfs.File) vfs.File) error {
 	if _, err := f.directory.fileSystem.Stat(f.getPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return f.openFile()
+	if err := f.openFile(); err != nil {
+		return err
+	}
+	f.file = wrapFile(f.file)
+	return nil
 }
 
 func (f *rangeFile) readRange() (recorded segmentRange, isValid bool, err error) {
@@ -104,24 +108,6 @@ func (f *rangeFile) updateRange(update func(*segmentRange)) error {
 	defer f.mutex.Unlock()
 	update(&f.current.segmentRange)
 	return f.writeFiles(true)
-}
-
-// appendBatch makes sealed records durable, and then the marker that proves it. The mutex keeps a trim from
-// writing a marker while the batch can be torn.
-func (l *Log) appendBatch(records []byte) error {
-	f, writer := &l.rangeFile, l.active
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	isFirstBatch, startTime := writer.size == 0, time.Now()
-	if err := writer.appendDurably(records); err != nil {
-		return err
-	}
-	if header, _ := parseHeader(records); header.kind == kindEnd && !isFirstBatch {
-		return nil // Recovery replaces a lost end record.
-	}
-	l.discountPendingSyncs(time.Since(startTime))
-	f.current.last, f.current.generation, f.current.syncedSize = writer.segment.getSequenceNumber(), writer.segment.generation, uint64(writer.size)
-	return f.writeFiles(isFirstBatch)
 }
 
 func (f *rangeFile) writeFiles(hasRangeChanged bool) error {

@@ -20,8 +20,8 @@ const (
 	markerSize = 512
 )
 
-// syncMarker says how far the log was synced. It becomes durable after a batch, and before that batch is reported
-// as synced. So a defect before it is damage, and a defect after it affects no acknowledged write.
+// syncMarker says how far the log was synced, so a defect before it is damage. It becomes durable after a batch and,
+// unless it is lazy, before that batch is reported as synced.
 type syncMarker struct {
 	segmentRange
 	// The first syncedSize bytes of the segment with this generation were synced.
@@ -31,6 +31,7 @@ type syncMarker struct {
 // markerFile stores the syncMarker. Releases before cluster version 4 leave it unchanged.
 type markerFile struct {
 	directory directory
+	wrapFile  func(vfs.File) vfs.File
 	// file is nil while no file with a valid slot exists.
 	file vfs.File
 	// writeNumber is that of the newest valid slot.
@@ -71,7 +72,7 @@ func (f *markerFile) openFile() error {
 	file, err := f.directory.fileSystem.OpenReadWrite(f.getPath(), writeCategory)
 	if err == nil {
 		enableDirectWrites(file)
-		f.file = file
+		f.file = f.wrapFile(file)
 	}
 	return err
 }

@@ -19,7 +19,7 @@ func TestDefectInLastSyncedBatchIsDamage(t *testing.T) {
 	batchOffset := sourceOffset &^ (blockSize - 1)
 	for name, applyFault := range map[string]func(*vfs.MemFS){
 		"payload": func(fileSystem *vfs.MemFS) { flipBit(t, fileSystem, path, sourceOffset) },
-		"header":  func(fileSystem *vfs.MemFS) { flipBit(t, fileSystem, path, batchOffset) },
+		"header":  func(fileSystem *vfs.MemFS) { flipBit(t, fileSystem, path, batchOffset+batchHeaderSize) },
 		"zeros":   func(fileSystem *vfs.MemFS) { clear(getFileData(t, fileSystem, path)[batchOffset:]) },
 		"truncation": func(fileSystem *vfs.MemFS) {
 			testutil.RequireNoError(t, directory{fileSystem, "/log"}.writeFile(path, slices.Clone(getFileData(t, fileSystem, path)[:batchOffset-blockSize/2])))

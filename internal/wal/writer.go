@@ -2,11 +2,9 @@ package wal
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"syncset/internal/channels"
-	"syncset/internal/datadir"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 	fullBufferSize = 8 << 20
 )
 
-var errClosedWithoutSpace = errors.New("closed while the disk was full")
-
 func (l *Log) runWriter() {
 	defer close(l.writerDone)
 	var records []byte
@@ -29,6 +25,7 @@ func (l *Log) runWriter() {
 		fullBuffers, batchSize := l.fullBuffers, l.fullSize+len(l.pending)
 		records, l.pending, l.fullBuffers, l.fullSize = l.pending, records[:0], nil, 0
 		l.writingRequestTime, l.requestTime = l.requestTime, time.Time{}
+		l.lazyMarker.isSuspended = l.markedRecordNumber > l.syncedRecordCount
 		if batchSize > 0 {
 			l.recentBatchSizes = [...]int{batchSize, l.recentBatchSizes[0], l.recentBatchSizes[1]}
 		}
@@ -124,7 +121,7 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 		if startOffset+size+header.getRecordSize() > endOffset {
 			break
 		}
-		sealRecord(records[size:], &header, target.generation, startOffset+size, startOffset)
+		sealRecord(records[size:], &header, target.generation, startOffset+batchHeaderSize+size, startOffset)
 		size += header.getRecordSize()
 	}
 	if size == 0 {
@@ -137,7 +134,7 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 	defer l.mutex.Unlock()
 	for offset := 0; offset < size; {
 		header, _ := parseHeader(records[offset:])
-		target.addRecord(&header, startOffset+offset)
+		target.addRecord(&header, startOffset+batchHeaderSize+offset)
 		offset += header.getRecordSize()
 	}
 	return size, nil
@@ -146,14 +143,6 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 // closeActiveSegment writes the end record in a batch of its own, which proves to recovery that
 // all other records were durable.
 func (l *Log) closeActiveSegment() error {
-	l.mutex.Lock()
-	isErased := l.isErased(l.active.segment)
-	l.mutex.Unlock()
-	if !isErased { // An erased segment can be almost empty, and is deleted next.
-		if err := l.active.fillRemainder(); err != nil {
-			return err
-		}
-	}
 	if _, err := l.writeRecords(appendRecord(nil, recordHeader{kind: kindEnd}, nil), l.active.capacity); err != nil {
 		return err
 	}
@@ -168,28 +157,14 @@ func (l *Log) closeActiveSegment() error {
 
 // activateSpare waits for the spare segment, and grows it if it is smaller than minCapacity.
 func (l *Log) activateSpare(minCapacity int) error {
-	if err := l.takeSpare(); err != nil {
+	if err := l.takeSpare(); err != nil || l.active.capacity >= minCapacity {
 		return err
 	}
-	for l.active.capacity < minCapacity {
-		err := l.active.growFile(minCapacity, nil)
-		// growFile sets the capacity before it syncs, so a failed fsync is not retried.
-		if err != nil && (!isNoSpaceError(err) || l.active.capacity >= minCapacity) {
-			return err
-		}
-		l.mutex.Lock()
-		l.isDiskFull = err != nil
-		l.active.segment.fileSize = int64(l.active.capacity)
-		isClosing := l.isClosing
-		l.mutex.Unlock()
-		if err != nil {
-			if isClosing {
-				return errClosedWithoutSpace
-			}
-			time.Sleep(noSpaceRetryInterval)
-		}
-	}
-	return nil
+	err := l.active.growFile(minCapacity, nil)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.active.segment.fileSize = int64(l.active.capacity)
+	return err
 }
 
 func (l *Log) takeSpare() error {
@@ -206,12 +181,9 @@ func (l *Log) takeSpare() error {
 		l.spareChanged.Wait()
 	}
 	l.active, l.spare = l.spare, nil
+	l.active.file = l.wrapWithRetries(l.active.file)
 	l.active.segment.fileSize = int64(l.active.capacity)
 	l.segments = append(l.segments, l.active.segment)
 	channels.SendSignal(l.maintenanceWakeup)
 	return nil
-}
-
-func isNoSpaceError(err error) bool {
-	return datadir.IsDiskFull(err)
 }

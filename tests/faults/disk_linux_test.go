@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -20,7 +21,7 @@ import (
 )
 
 // modifyFiles rewrites the node's files that match pattern and are not empty. data
-// excludes unused space.
+// excludes unused space, which its capacity includes.
 func (f *fixture) modifyFiles(node *devcluster.Process, pattern string, modify func(data []byte, isNewest bool)) {
 	f.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
@@ -30,7 +31,7 @@ func (f *fixture) modifyFiles(node *devcluster.Process, pattern string, modify f
 		content, err := os.ReadFile(path)
 		f.RequireNoError(err)
 		if data := wal.TrimUnusedSpace(content); len(data) > 0 {
-			modify(data, isNewest)
+			modify(data[:len(data):len(content)], isNewest)
 			f.RequireNoError(os.WriteFile(path, content, 0o600))
 			isNewest = false
 		}
@@ -43,6 +44,15 @@ func (f *fixture) modifyFiles(node *devcluster.Process, pattern string, modify f
 func flipBits(data []byte, _ bool) {
 	for offset := min(len(data)/2, 500); offset < len(data); offset += 997 {
 		data[offset] ^= 0x10
+	}
+}
+
+// restoreFiller gives a segment's bytes from startOffset on the content that they had before any batch.
+func restoreFiller(content []byte, startOffset int) {
+	// Consecutive filler words have a constant difference, and the last block is unused.
+	for offset := len(content) - 24; offset+8 > startOffset; offset -= 8 {
+		next, afterNext := binary.LittleEndian.Uint64(content[offset+8:]), binary.LittleEndian.Uint64(content[offset+16:])
+		binary.LittleEndian.PutUint64(content[offset:], 2*next-afterNext)
 	}
 }
 
@@ -60,7 +70,7 @@ func TestTornLogTail(t *testing.T) {
 	f.modifyFiles(node, "log/*.log", func(data []byte, isNewest bool) {
 		if isNewest {
 			const paddingHeaderSize = 26 // Without its trailing zeros.
-			clear(data[len(data)-paddingHeaderSize-10:])
+			restoreFiller(data[:cap(data)], len(data)-paddingHeaderSize-10)
 		}
 	})
 	f.RequireNoError(node.Start())
