@@ -88,12 +88,13 @@ func (c *shardCopy) listUnmarkedEntries() []protocol.Entry {
 	if c.isListed || c.config == nil || c.log.getLast().Term >= c.term {
 		return nil
 	}
-	return c.log.getRange(c.committed, max(c.committed, c.getUnmarkedWriteSeqNo()))
+	return c.log.getRange(c.applied.SeqNo, max(c.applied.SeqNo, c.getUnmarkedWriteSeqNo()))
 }
 
-// getUnmarkedWriteSeqNo returns the last entry with a key that the copy does not know to be committed, or zero.
+// getUnmarkedWriteSeqNo returns the last entry with a key that the copy has not applied, or zero. Only an applied
+// entry is certain to get a commit mark, and a damaged copy applies none.
 func (c *shardCopy) getUnmarkedWriteSeqNo() uint64 {
-	for _, entry := range slices.Backward(c.log.getEntriesAfter(c.committed)) {
+	for _, entry := range slices.Backward(c.log.getEntriesAfter(c.applied.SeqNo)) {
 		if entry.Operation.HasKey() {
 			return entry.SeqNo
 		}
@@ -123,5 +124,5 @@ func (c *shardCopy) saveBeforeDrop() (isSaved bool) {
 		return true
 	}
 	isInPrimaryLog := c.quarantine.isInPrimaryLog && c.quarantine.checkedScope == c.getSuffixScope()
-	return !c.needsSuffixCheck() && c.saveSuffix(c.committed, isInPrimaryLog || c.isLossAccepted())
+	return !c.needsSuffixCheck() && c.saveSuffix(c.applied.SeqNo, isInPrimaryLog || c.isLossAccepted())
 }

@@ -92,11 +92,8 @@ func (m *CopyManager) HandleLineageCheck(from protocol.NodeID, message protocol.
 	if !message.IsReply || c == nil || m.isStopped() || c.term != message.Term {
 		return
 	}
-	if message.LastWrite.SeqNo > c.committed {
-		c.acceptSuffixCheck(&message)
-		return
-	}
-	if c.verdict != verdictPending || !c.mayHoldLostWrites() {
+	c.acceptSuffixCheck(&message)
+	if message.LastWrite.SeqNo > c.committed || c.verdict != verdictPending || !c.mayHoldLostWrites() {
 		return
 	}
 	if !message.HasMissingWrites {
