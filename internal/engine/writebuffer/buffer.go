@@ -67,8 +67,8 @@ func (b *Buffer) GetSize() int64 {
 // Put stores the concatenation of header and body as the value of key.
 func (b *Buffer) Put(key protocol.Key, header, body []byte) {
 	at := b.appendRecord(key, header, body)
-	b.byKey.reserveSlot()
 	keyHash := computeHash(key)
+	keyTable := b.byKey.reserveSlot(keyHash)
 	keySlot := b.findKeySlot(key, keyHash)
 	if keySlot.keyNumber != 0 {
 		b.addresses[keySlot.keyNumber-1] = at
@@ -76,13 +76,13 @@ func (b *Buffer) Put(key protocol.Key, header, body []byte) {
 	}
 	b.addresses = append(b.addresses, at)
 	keyNumber := uint32(len(b.addresses))
-	b.byKey.setSlot(keySlot, keyHash, keyNumber)
+	keyTable.setSlot(keySlot, keyHash, keyNumber)
 
-	b.byRouting.reserveSlot()
 	routingHash := computeHash(key.GetRoutingPrefix())
+	routingTable := b.byRouting.reserveSlot(routingHash)
 	routingSlot := b.findRoutingSlot(routingHash)
 	b.previousInRouting = append(b.previousInRouting, routingSlot.keyNumber)
-	b.byRouting.setSlot(routingSlot, routingHash, keyNumber)
+	routingTable.setSlot(routingSlot, routingHash, keyNumber)
 }
 
 // Get returns the value of key, or nil.
@@ -152,11 +152,11 @@ func (b *Buffer) getKey(keyNumber uint32) protocol.Key {
 }
 
 func (b *Buffer) findKeySlot(key protocol.Key, hash uint32) *slot {
-	return b.byKey.findSlot(hash, func(keyNumber uint32) bool { return b.getKey(keyNumber) == key })
+	return b.byKey.getTable(hash).findSlot(hash, func(keyNumber uint32) bool { return b.getKey(keyNumber) == key })
 }
 
 func (b *Buffer) findRoutingSlot(hash uint32) *slot {
-	return b.byRouting.findSlot(hash, func(uint32) bool { return true })
+	return b.byRouting.getTable(hash).findSlot(hash, func(uint32) bool { return true })
 }
 
 func computeHash(key protocol.Key) uint32 {

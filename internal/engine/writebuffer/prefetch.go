@@ -29,9 +29,8 @@ func (b *Buffer) PrefetchSlots(entries []protocol.Entry) (bits uint32) {
 			keyHashes[i], routingHashes[i] = computeHash(key), computeHash(key.GetRoutingPrefix())
 		}
 	}
-	keyMask, routingMask := uint32(len(b.byKey.slots)-1), uint32(len(b.byRouting.slots)-1)
 	for i := range entries {
-		bits ^= b.byKey.slots[keyHashes[i]&keyMask].hash ^ b.byRouting.slots[routingHashes[i]&routingMask].hash
+		bits ^= b.byKey.getHomeSlot(keyHashes[i]).hash ^ b.byRouting.getHomeSlot(routingHashes[i]).hash
 	}
 	return bits
 }
