@@ -34,6 +34,7 @@ type eventLoop struct {
 	plane    *dataplane.Plane
 	mesh     *transport.Mesh
 	control  *client.Client
+	permits  *permitScheduler
 	observer iterationObserver
 	watchers *feedwatch.Registry
 
@@ -69,6 +70,7 @@ func (l *eventLoop) run() {
 func (l *eventLoop) runIteration() time.Duration {
 	l.inbox.swapInputs(&l.taken)
 	l.taken.IsShortOfCPU = l.control.IsShortOfCPU()
+	l.taken.HasRequestBacklog = l.permits.hasRequestBacklog()
 	now := time.Now() // No input that followed a pause may get a time from before it.
 	l.taken.LeaderTimeMs = l.control.GetLeaderTime(now).UnixMilli()
 	l.observer.beginIteration(now, &l.taken.Inputs)

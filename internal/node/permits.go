@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"syncset/internal/channels"
@@ -52,6 +53,11 @@ func (s *permitScheduler) AcquireConnectionPermit() {
 	s.connections.acquirePermit()
 }
 
+// hasRequestBacklog reports whether more requests wait for a permit than the smallest round starts. s may be nil.
+func (s *permitScheduler) hasRequestBacklog() bool {
+	return s != nil && s.requests.waiterCount.Load() > minRoundSize
+}
+
 // runRounds issues permits until ctx ends, after which nothing waits for one.
 func (s *permitScheduler) runRounds(ctx context.Context) {
 	defer s.closePipe()
@@ -90,10 +96,18 @@ func getNextRoundSize(roundSize int, roundDuration time.Duration) int {
 type permitQueue struct {
 	permits    chan struct{}
 	needsRound chan<- struct{}
+	// waiterCount counts the goroutines that have found no permit.
+	waiterCount atomic.Int32
 }
 
 func (q *permitQueue) acquirePermit() {
-	<-q.permits
+	select {
+	case <-q.permits:
+	default:
+		q.waiterCount.Add(1)
+		<-q.permits
+		q.waiterCount.Add(-1)
+	}
 	if len(q.permits) <= cap(q.permits)/2 {
 		channels.SendSignal(q.needsRound)
 	}

@@ -41,7 +41,7 @@ func (p *Plane) startTiming(held *heldAttempt) {
 func (p *Plane) endTiming(to protocol.NodeID, number uint64) {
 	if p.timedAttempt.gateway == to && p.timedAttempt.number == number {
 		// The request takes a second round trip, between the gateway and this node.
-		p.admission.ObserveLatency(2 * (p.now - p.timedAttempt.startTime))
+		p.batcher.ObserveLatency(2 * (p.now - p.timedAttempt.startTime))
 		p.timedAttempt.gateway = 0
 	}
 }

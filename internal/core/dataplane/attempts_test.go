@@ -36,7 +36,7 @@ func TestNodeBatchesAGatewaysAttemptsOnlyOnASlowNetwork(t *testing.T) {
 			node.Step(node.driverTime+arrivalInterval, &Inputs{})
 			node.endTiming(testGatewayID, number-uint64(latency/arrivalInterval))
 			// This stands for an attempt that waits for its replicas. The node has no copy, so it would refuse one at once.
-			if node.admission.StartBatch(1) {
+			if node.batcher.StartBatch(1) {
 				node.startTiming(&heldAttempt{testGatewayID, *newAttempt(number)})
 			} else {
 				defersRequests = true

@@ -69,7 +69,7 @@ type Options struct {
 	// MaxClockStep bounds how far one Step advances the machines' clock while they wait for something,
 	// so that a process that was paused or starved does not report its peers as failed.
 	MaxClockStep time.Duration
-	// A request with more than MaxLiveOperationCount writes is a bulk request.
+	// A single request has at most MaxLiveOperationCount operations, and a batch at most the square of that.
 	MaxLiveOperationCount int
 	// OnAttempt, if not nil, sees each attempt before it is encoded. The simulator's checker uses it.
 	OnAttempt func(*protocol.Attempt)

@@ -249,3 +249,16 @@ func TestClientsThatTimeOutKeepTheGoodput(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestBacklogHoldsBackOnlyHotShards(t *testing.T) {
+	hot := clientGroup{class: ClassWrite, connectionCount: 3000, partCount: 1, operationCount: 1, firstShard: 375, shardCount: 1}
+	m := newClusterModel(newSingles(ClassWrite, 1000, 0), hot)
+	m.runPhase(time.Second)
+	for _, sender := range m.senders {
+		sender.SetRequestBacklog(true)
+	}
+	m.runPhase(time.Second)
+	if others, hot := m.getResult(0), m.getResult(1); others.operationCount < 2950 || hot.operationCount == 0 || hot.operationCount > 4*others.operationCount {
+		t.Errorf("others=%+v and hot=%+v, expected all 3,000 of the former, and at most four times as many of the latter", others, hot)
+	}
+}

@@ -15,6 +15,12 @@ const (
 	lowHotLatencyPercent = 115
 )
 
+// SetRequestBacklog tells whether requests wait in order of arrival before they reach the Scheduler. Hot shards then get
+// hardly any credit, so that their clients wait here, and not in front of the clients of other shards.
+func (s *Scheduler) SetRequestBacklog(hasBacklog bool) {
+	s.hotLimiter.hasRequestBacklog = hasBacklog
+}
+
 func (s *Scheduler) isHot(shard *shardLoad) bool {
 	return shard.singleCount > minHotOperationCount && shard.singleCount*(len(s.shards)-1) > hotShareFactor*(s.singleCount-shard.singleCount)
 }
@@ -31,7 +37,8 @@ type hotLimiter struct {
 	// reference is the lowest mean latency of a period since then.
 	reference time.Duration
 	// reachedTime is the end of the last period in which a credit waited for the limit.
-	reachedTime time.Duration
+	reachedTime       time.Duration
+	hasRequestBacklog bool
 
 	// These accumulate during one period.
 	latencySum      time.Duration
@@ -41,6 +48,9 @@ type hotLimiter struct {
 
 // checkLimit reports whether a credit has to wait, and records that.
 func (l *hotLimiter) checkLimit(hotCost, otherCost int) (isReached bool) {
+	if l.hasRequestBacklog {
+		return hotCost > hotCostFactor*otherCost
+	}
 	isReached = hotCost >= max(l.limit, l.minLimit, hotCostFactor*otherCost)
 	l.hasReachedLimit = l.hasReachedLimit || isReached
 	return isReached
