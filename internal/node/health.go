@@ -61,6 +61,7 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 		IsDiskStalled:       isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:          s.health.isDiskFull.Load(),
 		SavedStateVersion:   s.savedStates.getSavedVersion(),
+		Stamp:               s.getCurrentStamp(),
 		IsStopping:          isStopping,
 		OutdatedGatewayHost: s.endpoint.FindOutdatedGatewayHost(),
 	}

@@ -49,7 +49,7 @@ func Start(options Options) (*Node, error) {
 	})
 	voterReports := openVoterReportStore(options.DataDirectory, options.Logger)
 	s.savedStates.saveFloor = voterReports.saveLatestReport
-	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery,
+	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery, GetStamp: s.getRegistrationStamp,
 		SavedState: s.savedStates.saved.Load(), OnLostChanges: s.recordLostState,
 		SavedVoterReport: voterReports.latest.Load(), OnVoterReport: voterReports.latest.Store}, s, recovered)
 	s.startTasks(n.control.Send)

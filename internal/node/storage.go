@@ -52,6 +52,9 @@ type storage struct {
 	isLogRangeRecorded atomic.Bool
 	// initialCopies are those on the disk when the process started.
 	initialCopies []*protocol.CopyReport
+	// startIncarnation is the one in the saved state at that time. startStamp is nil if the directory had no readable stamp.
+	startIncarnation uint64
+	startStamp       *protocol.DiskStamp
 
 	// iterationTime is the start of the running iteration. It and syncs are confined to the event loop.
 	iterationTime time.Time
@@ -151,7 +154,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.hasLogOfFormat(versionLogRange), ExpectsSyncMarker: s.directory.hasLogOfFormat(versionSyncMarker),
 		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
-		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
+		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush, SavePosition: s.loadStartStamp,
 	}, flushed)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,8 @@ type Options struct {
 	IsFlushedSeqNoUnknown map[protocol.CopyID]bool
 	// AssignedCopies has the shards of copies that the engine may not have stored yet. A gap damages them too.
 	AssignedCopies map[protocol.CopyID]protocol.ShardID
+	// SavePosition, which may be nil, gets the end of the log during Open. isKnown is false if synced records are lost. See position.go.
+	SavePosition func(position uint64, isKnown bool) error
 	// OnSynced reports that all appends before Sync(batch) are durable and readable.
 	OnSynced func(batch uint64)
 	// OnFailure reports the first failed write or fsync. The log writes nothing afterwards.
@@ -112,6 +115,8 @@ type Log struct {
 	active *segmentWriter
 	// retention belongs to the maintenance goroutine.
 	retention retentionState
+	// syncedPosition is the result of GetSyncedPosition.
+	syncedPosition atomic.Uint64
 
 	mutex   sync.Mutex
 	copies  map[protocol.CopyID]*copyState

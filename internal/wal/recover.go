@@ -91,6 +91,9 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 	if len(l.segments) > 0 {
 		l.retention.lastSequenceNumber = l.segments[len(l.segments)-1].getSequenceNumber()
 	}
+	if err := l.saveRecoveredPosition(loaded, bounds); err != nil {
+		return nil, err
+	}
 	if loaded.hasGap {
 		maps.Copy(loaded.shards, l.options.AssignedCopies)
 		for copyID := range flushed {

@@ -130,6 +130,7 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 	if err := l.appendBatch(records[:size]); err != nil {
 		return 0, err
 	}
+	l.recordSyncedBatch(records)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for offset := 0; offset < size; {

@@ -17,7 +17,7 @@ var oldDiskMutations = []mutation{
 		{oldDiskSource, "\tif stamp == nil {", "if stamp.GetLogPosition() == UnknownLogPosition { stamp = &protocol.DiskStamp{Incarnation: stamp.Incarnation} }\nif stamp == nil {"},
 	}},
 	{name: "record a stamp at the registration", patches: []patch{
-		{oldDiskSource, "max(lastSoleVerified, ", "max(s.Nodes[node.Id].Incarnation, lastSoleVerified, "},
+		{oldDiskSource, "Incarnation: max(", "Incarnation: max(s.Nodes[node.Id].Incarnation, "},
 	}},
 	{name: "register without a compare-and-set", patches: []patch{
 		{"cluster/disk_stamps.go", "previous.Incarnation == request.ExpectedIncarnation", "true"},

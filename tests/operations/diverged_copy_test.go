@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -17,7 +16,8 @@ import (
 	"syncset/tests/testcluster"
 )
 
-// Two nodes return with old disks. The copy of the third is still listed, or was rebuilt elsewhere while that node was down.
+// Two nodes return with old disks, which lack a write that no controller has heard of.
+// The copy of the third is still listed, or was rebuilt elsewhere while that node was down.
 func TestCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
@@ -27,21 +27,15 @@ func TestCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
 
 func salvageAfterTwoOldDisks(t *testing.T, isReplaced bool) {
 	f := startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, ControllerFlags: []string{"--rebuild-delay=3s"}}, 1, 2)
-	oldNodes, intact, images := f.GetNodes()[:2], f.GetNodes()[2], t.TempDir()
+	oldNodes, intact, controller := f.GetNodes()[:2], f.GetNodes()[2], f.GetControllers()[0]
 	f.RequireEqualCopies()
-	for _, node := range oldNodes {
-		f.RequireNoError(node.Pause())
-		f.RequireNoError(os.CopyFS(filepath.Join(images, node.Name), os.DirFS(node.DataDirectory)))
-		f.RequireNoError(node.Resume())
-		f.RequireGreen()
-	}
+	controller.Kill()
+	images := []string{f.saveImage(t, oldNodes[0]), f.saveImage(t, oldNodes[1])}
 	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/lost", "{}")
 	f.RequireEqualCopies()
-	controller := f.GetControllers()[0]
-	devcluster.KillAll(f.GetProcesses()...)
-	for _, node := range oldNodes {
-		f.RequireNoError(node.Wipe())
-		f.RequireNoError(os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(images, node.Name))))
+	devcluster.KillAll(f.GetNodes()...)
+	for index, node := range oldNodes {
+		f.swapDirectory(node, images[index])
 	}
 	f.RequireNoError(devcluster.StartAll(controller, oldNodes[0], oldNodes[1]))
 	if isReplaced {

@@ -81,11 +81,13 @@ func startSingleNode(t *testing.T, settings string, nodeFlags ...string) *testcl
 	return cluster
 }
 
-// The only copy returns with an older disk, which nothing else can reveal, and uses the cursor's seq_no again.
+// The only copy returns with an older disk, which no controller can reveal, and uses the cursor's seq_no again.
 func TestCursorOfALostEntryIsRefused(t *testing.T) {
 	cluster := startSingleNode(t, `"number_of_shards":1`)
 	node, imagePath := cluster.GetNodes()[0], filepath.Join(t.TempDir(), "image")
 	writeIDs(cluster, "a b")
+	controller := cluster.GetControllers()[0]
+	controller.Kill()
 	cluster.RequireNoError(node.Pause())
 	cluster.RequireNoError(os.CopyFS(imagePath, os.DirFS(node.DataDirectory)))
 	cluster.RequireNoError(node.Resume())
@@ -94,7 +96,7 @@ func TestCursorOfALostEntryIsRefused(t *testing.T) {
 	node.Kill()
 	cluster.RequireNoError(os.RemoveAll(node.DataDirectory))
 	cluster.RequireNoError(os.Rename(imagePath, node.DataDirectory))
-	cluster.RequireNoError(node.Start())
+	cluster.RequireNoError(devcluster.StartAll(controller, node))
 	cluster.RequireGreen()
 	writeIDs(cluster, "f g h i j")
 	refusal := waitForRefusal(t, cluster, cursor, "restored")

@@ -1,0 +1,56 @@
+package wal
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func recoverPosition(t *testing.T, fileSystem vfs.FS) (position uint64, isKnown bool) {
+	options := newTestOptions(fileSystem)
+	options.SavePosition = func(recovered uint64, isComplete bool) error {
+		position, isKnown = recovered, isComplete
+		return nil
+	}
+	openFixture(t, options, nil).requireClose()
+	return position, isKnown
+}
+
+// The batches fill several segments, so the images include full ones.
+func TestRecoveredPositionSeparatesAPowerLossFromAnOldImage(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	f := openFixture(t, newTestOptions(fileSystem), nil)
+	var previousPosition uint64
+	for seqNo := uint64(1); seqNo <= 20; seqNo++ {
+		f.appendEntries(1, 1, seqNo, 1)
+		f.syncLog()
+		synced := f.GetSyncedPosition()
+		position, isKnown := recoverPosition(t, cloneSyncedFiles(fileSystem))
+		if !isKnown || position < synced || previousPosition >= synced {
+			t.Fatalf("batch %d has synced=%x, position=%x and isKnown=%t, and the previous image position=%x", seqNo, synced, position, isKnown, previousPosition)
+		}
+		previousPosition = position
+	}
+	f.requireClose()
+	for range 2 {
+		if position, isKnown := recoverPosition(t, fileSystem); !isKnown || position < f.GetSyncedPosition() {
+			t.Fatalf("position=%x isKnown=%t after a restart, expected at least %x", position, isKnown, f.GetSyncedPosition())
+		}
+	}
+}
+
+func TestLogWithoutItsNewestSegmentHasNoPosition(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	f := openFixture(t, newTestOptions(fileSystem), nil)
+	for seqNo := uint64(1); seqNo <= 8; seqNo++ {
+		f.appendEntries(1, 1, seqNo, 1)
+		f.syncLog()
+	}
+	f.requireClose()
+	if err := f.directory.removeSegment(f.segments[len(f.segments)-1].generation); err != nil {
+		t.Fatal(err)
+	}
+	if position, isKnown := recoverPosition(t, fileSystem); isKnown {
+		t.Errorf("position=%x, expected an unknown one", position)
+	}
+}
