@@ -115,8 +115,13 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	crossesMean := float64(sourceCounts.inIndex) > meanPrimaryCount && float64(targetCounts.inIndex) < meanPrimaryCount
 	shouldMove := improvesBalance(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass)
 	if p.unsettledShards[shard.Id] {
-		hasSurplus := len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard)
-		shouldMove = hasSurplus && p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
+		completeShard := shard.OmitLogCopies()
+		copies := p.classifyCopies(completeShard)
+		if len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard) || p.hasSurplusInLiveRacks(completeShard, copies) {
+			shouldMove = p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
+		} else if !p.lacksOnlyLostRacks(shard, copies) || len(shard.InSync) > len(copies.finalNodes) || len(entry.receivers) > 0 {
+			return
+		}
 	}
 	if shouldMove {
 		p.CountNewPrimary(shard.Id, target.NodeId)

@@ -66,6 +66,8 @@ type Planner struct {
 	unsettledShards map[protocol.ShardID]bool
 	// rackCount counts the racks that have a node, up or not, that is neither draining nor replaced.
 	rackCount int
+	// lostRacks caches the result of getLostRacks, and is nil after a change of the nodes.
+	lostRacks map[string]bool
 	// expectsDiskReports bounds the wait of awaitsDiskReports.
 	expectsDiskReports bool
 
@@ -122,7 +124,7 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 		p.refreshNode(p.nodes[record.Id])
 	}
 	if len(delta.Nodes)+len(delta.DeletedNodeIds) > 0 {
-		p.rackCount = state.CountRacks()
+		p.rackCount, p.lostRacks = state.CountRacks(), nil
 		p.requestPasses()
 	}
 }
@@ -134,7 +136,7 @@ func (p *Planner) requestPasses() {
 // SetNodeCondition updates the view of a node that exists in the state.
 func (p *Planner) SetNodeCondition(id protocol.NodeID, condition NodeCondition) {
 	if node := p.nodes[id]; node.condition != condition {
-		node.condition = condition
+		node.condition, p.lostRacks = condition, nil
 		p.refreshNode(node)
 	}
 }

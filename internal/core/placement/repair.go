@@ -128,14 +128,18 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 			!node.record.IsDraining && node != entry.moveSource
 	}
 	// A returning node's stale copy and a rebuild both run until one of them completes the shard.
+	lacksOnlyLostRacks := p.lacksOnlyLostRacks(shard, copies)
 	for _, recovering := range shard.Recovering {
-		if node := p.nodes[recovering.NodeId]; isComplete && !addsRack(node) || node.record.IsReplaced || p.exceedsSpace(shard, recovering) {
+		node := p.nodes[recovering.NodeId]
+		isUnneeded := isComplete || lacksOnlyLostRacks && !p.getLostRacks()[node.record.Rack]
+		if isUnneeded && !addsRack(node) || node.record.IsReplaced || p.exceedsSpace(shard, recovering) {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, recovering.Id)
 		}
 	}
 	placement.AddedNodeIds = p.planNewCopies(shard, copies)
 	awaitsRack := slices.ContainsFunc(entry.holders, func(node *nodeEntry) bool { return node.canCatchUp() && addsRack(node) })
-	if isComplete && !awaitsRack && len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard) {
+	hasSurplus := isComplete && len(shard.InSync) > int(shard.TargetCopyCount) || p.hasSurplusInLiveRacks(shard, copies)
+	if hasSurplus && !awaitsRack || p.hasReplacedFullMember(shard) {
 		surplus := p.chooseSurplusMember(shard)
 		switch node := p.nodes[surplus.NodeId]; {
 		case surplus.Id == shard.PrimaryCopyId: // It waits until planPrimaryMove has handed it off.
@@ -213,11 +217,14 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	return p.findTarget(query)
 }
 
-// allowsRepairInSharedRack is false if the shard lacks only a rack. It is also false while the primary has lost two
+// allowsRepairInSharedRack is false if the shard lacks only a rack, or the copies of lost racks.
+// It is also false while the primary has lost two
 // promotable members on healthy nodes: the primary is then about to be replaced, and a new member in its
 // isolated rack would remove both from in_sync.
 func (p *Planner) allowsRepairInSharedRack(shard *protocol.Shard, copies copySummary) bool {
-	if copies.usableCount >= int(shard.MinInSyncCopies) && len(copies.retainedNodes) >= int(shard.TargetCopyCount) {
+	retainedCount := len(copies.retainedNodes)
+	if copies.usableCount >= int(shard.MinInSyncCopies) &&
+		(retainedCount >= int(shard.TargetCopyCount) || retainedCount-p.countNodesInLostRacks(copies.retainedNodes) >= p.getLiveCopyTarget(shard)) {
 		return false
 	}
 	promotableCount := 0

@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+// A rack is lost while it has nodes that are neither draining nor replaced, and none of them is up. If the other
+// racks cannot each take one of a shard's copies, the lost rack's copies are not rebuilt: two of three zones would
+// need half as much disk space again, for copies that do not protect against the loss of another zone.
+
+// getLostRacks returns the set of lost racks, which the caller must not change.
+func (p *Planner) getLostRacks() map[string]bool {
+	if p.lostRacks == nil {
+		p.lostRacks = map[string]bool{}
+		for _, node := range p.nodeList {
+			if isLost, isListed := p.lostRacks[node.record.Rack]; !node.record.IsDraining && !node.record.IsReplaced {
+				p.lostRacks[node.record.Rack] = !node.condition.IsUp && (isLost || !isListed)
+			}
+		}
+		maps.DeleteFunc(p.lostRacks, func(_ string, isLost bool) bool { return !isLost })
+	}
+	return p.lostRacks
+}
+
+func (p *Planner) countNodesInLostRacks(nodes []*nodeEntry) (nodeCount int) {
+	for _, node := range nodes {
+		if p.getLostRacks()[node.record.Rack] {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// getLiveCopyTarget returns the number of copies that the shard keeps outside the lost racks.
+func (p *Planner) getLiveCopyTarget(shard *protocol.Shard) int {
+	targetCount := int(shard.TargetCopyCount)
+	copyCount := max(int(shard.MinInSyncCopies), p.rackCount-len(p.getLostRacks()))
+	if p.rackCount < targetCount { // Copies share racks even while all are up.
+		copyCount = max(copyCount, targetCount-p.countNodesInLostRacks(p.shards[shard.Id].holders))
+	}
+	return min(copyCount, targetCount)
+}
+
+// lacksOnlyLostRacks reports whether the shard is below target_copy_count by design, with all the started members that it keeps.
+func (p *Planner) lacksOnlyLostRacks(shard *protocol.Shard, copies copySummary) bool {
+	liveCount := p.getLiveCopyTarget(shard)
+	return liveCount < int(shard.TargetCopyCount) && len(copies.finalNodes) >= liveCount
+}
+
+// hasSurplusInLiveRacks reports whether a member has been replaced while a rack is lost. A member that is not leaving
+// stays unless the shard lists too many copies, so one from before the lost rack joined the cluster is not dropped.
+func (p *Planner) hasSurplusInLiveRacks(shard *protocol.Shard, copies copySummary) bool {
+	entry := p.shards[shard.Id]
+	isLeaving := func(node *nodeEntry) bool { return node.record.IsDraining || node == entry.moveSource }
+	return p.lacksOnlyLostRacks(shard, copies) && len(shard.InSync) > p.getLiveCopyTarget(shard) &&
+		(len(entry.holders) > int(shard.TargetCopyCount) || slices.ContainsFunc(entry.holders[:len(shard.InSync)], isLeaving))
+}
+
+// ListAwaitedRacks returns, in order, the lost racks if the shard waits for their return instead of a rebuild.
+func (p *Planner) ListAwaitedRacks(shard *protocol.Shard) []string {
+	if shard = shard.OmitLogCopies(); !p.lacksOnlyLostRacks(shard, p.classifyCopies(shard)) {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(p.getLostRacks()))
+}
