@@ -159,6 +159,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 
 	if status.IsUp && !previous.IsUp {
 		monitor.returnTime, monitor.downtimeAtReturn = d.now, d.now-monitor.lastHealthyTime
+		d.restartRebuildDelaysOfRack(monitor)
 	}
 	// This cannot wait for the next failure, because primaries can remove a crashed node's copies before it is down.
 	if status.IsUp && monitor.downtimeAtReturn > 0 && !d.isCatchingUp(monitor) {

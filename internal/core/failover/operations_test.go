@@ -355,7 +355,11 @@ func startMovesWithinRack(t *testing.T) (h *harness, otherRack []*modelNode) {
 	h = newHarness(t, defaultOptions, 6, 3, 12)
 	h.blocksCatchUp = true
 	h.startNode(7, 7)
-	h.runFor(3 * time.Second)
+	h.runFor(time.Second)
+	for _, node := range h.nodeList {
+		h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{DiskReport: &protocol.DiskReport{AvailableSize: 1 << 30}})
+	}
+	h.runFor(2 * time.Second)
 	h.expectWait("moves a copy; waits for node7")
 	return h, h.listRack(h.state.Nodes[6].Rack)
 }

@@ -171,7 +171,10 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 			}
 		}
 	}
-	switch {
+	switch racks := r.planner.ListAwaitedRacks(shard); {
+	case racks != nil && !r.planner.CanAddCopy(shard):
+		reasons = append(reasons, fmt.Sprintf("all nodes of rack %s are down, and no other live node in a suitable rack can take a copy: "+
+			"start those nodes or add new ones, or run `syncset remove-node` for each to rebuild its copies in the other racks", strings.Join(racks, " and ")))
 	case r.planner.LacksSpaceForCopy(shard):
 		reasons = append(reasons, "no suitable node has the disk space for a copy: free space or add a node")
 	case !r.planner.CanAddCopy(shard):

@@ -16,7 +16,7 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 		}
 	}
 	var index *indexLoads
-	var lowest copyCounts
+	var bounds targetBounds
 	var meanPrimaryCount float64
 	for checkCount := 0; len(p.balanceQueue) > 0 && checkCount < maxBalanceChecksPerPlan && len(plan.Placements) < maxBalanceStepsPerPlan; checkCount++ {
 		shard := p.state.GetShard(p.balanceQueue[0])
@@ -25,10 +25,10 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 			continue
 		}
 		if entry := p.shards[shard.Id]; entry.index != index {
-			index, lowest = entry.index, p.findLowestCopyCounts(entry.index)
+			index, bounds = entry.index, p.findTargetBounds(entry.index)
 			meanPrimaryCount = float64(index.sum.primaryCount) / float64(max(1, p.countAcceptingNodes()))
 		}
-		if p.unsettledShards[shard.Id] || !p.planMove(plan, shard, lowest) {
+		if p.unsettledShards[shard.Id] || !p.planMove(plan, shard, bounds) {
 			p.planPrimaryMove(plan, shard, meanPrimaryCount)
 		}
 	}
@@ -57,43 +57,45 @@ func (l *indexLoads) getPrimaryCounts(node *nodeEntry) copyCounts {
 	return copyCounts{l.getLoad(node).primaryCount, node.total.primaryCount}
 }
 
-// findLowestCopyCounts returns a lower bound for every possible target, which spares a balanced
-// shard the search for one.
-func (p *Planner) findLowestCopyCounts(index *indexLoads) copyCounts {
-	lowest := copyCounts{math.MaxInt32, math.MaxInt32}
-	for _, node := range p.nodeList {
-		if node.acceptsCopies() {
-			counts := index.getCopyCounts(node)
-			lowest = copyCounts{min(lowest.inIndex, counts.inIndex), min(lowest.inTotal, counts.inTotal)}
-		}
-	}
-	return lowest
+// targetBounds holds lower bounds for the possible targets of an index's moves, which spare a balanced shard the search for one.
+type targetBounds struct {
+	// lowestCounts covers the nodes up to the low utilization limit. The other two fields cover those above it.
+	lowestCounts, lowestFullerCounts copyCounts
+	lowestFullerUtilization          float64
+	// lacksDiskReports means that the utilizations are not known yet.
+	lacksDiskReports bool
 }
 
-// planMove adds a copy that will replace one which shares a rack or is on an overloaded node.
-func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, lowest copyCounts) bool {
+func (p *Planner) findTargetBounds(index *indexLoads) targetBounds {
+	maxCounts := copyCounts{math.MaxInt32, math.MaxInt32}
+	bounds := targetBounds{maxCounts, maxCounts, math.Inf(1), p.awaitsDiskReports()}
+	for _, node := range p.nodeList {
+		if !node.acceptsCopies() {
+			continue
+		}
+		lowest, counts := &bounds.lowestCounts, index.getCopyCounts(node)
+		if utilization := node.getUtilization(0); utilization > p.limits.low {
+			lowest, bounds.lowestFullerUtilization = &bounds.lowestFullerCounts, min(bounds.lowestFullerUtilization, utilization)
+		}
+		*lowest = copyCounts{min(lowest.inIndex, counts.inIndex), min(lowest.inTotal, counts.inTotal)}
+	}
+	return bounds
+}
+
+// planMove adds a copy that will replace one which shares a rack, or is on a node that is short of space or overloaded.
+// Each move reduces the rack conflicts, or else the highest utilizations above the low limit, or else improves the
+// balance of the counts, so balancing terminates.
+func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, bounds targetBounds) bool {
 	entry := p.shards[shard.Id]
 	if shard.IsRestoring || entry.primary.outgoingCount >= p.options.MaxRecoveriesPerNode {
 		return false
 	}
 	sources := slices.Clone(entry.holders)
-	slices.SortStableFunc(sources, func(a, b *nodeEntry) int { return entry.index.compareCopyLoads(b, a) })
-	for number, source := range sources {
-		sourceConflict, sourceCounts := getRackConflict(source, sources), entry.index.getCopyCounts(source)
-		if sourceConflict == 0 && !improvesBalance(sourceCounts, lowest) {
-			continue
-		}
-		retainedNodes := slices.Delete(slices.Clone(sources), number, number+1)
+	slices.SortStableFunc(sources, func(a, b *nodeEntry) int { return p.compareCopyCosts(entry.index, b, a) })
+	for _, source := range sources {
 		// A move waits for the best target. One to the second best would be followed by another move.
-		target := p.findTarget(targetQuery{
-			index: entry.index, excluded: sources, retainedNodes: retainedNodes, allowsSharedRack: sourceConflict > 0, maxIncomingCount: math.MaxInt,
-			size: p.getCopySize(shard),
-		})
-		if target == nil || target.incomingCount >= p.options.MaxRecoveriesPerNode || !target.condition.AcceptsPrimaries {
-			continue
-		}
-		targetConflict := getRackConflict(target, retainedNodes)
-		if targetConflict < sourceConflict || targetConflict == sourceConflict && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) {
+		target := p.findMoveTarget(shard, source, bounds)
+		if target != nil && target.incomingCount < p.options.MaxRecoveriesPerNode && target.condition.AcceptsPrimaries {
 			entry.moveSource = source
 			p.countNewCopy(shard.Id, target)
 			plan.Placements = append(plan.Placements, &protocol.Placement{
@@ -103,6 +105,45 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, lowest copyCounts)
 		}
 	}
 	return false
+}
+
+// findMoveTarget returns the best node for the shard's copy on source, or nil if the copy should stay.
+func (p *Planner) findMoveTarget(shard *protocol.Shard, source *nodeEntry, bounds targetBounds) *nodeEntry {
+	entry := p.shards[shard.Id]
+	sourceConflict, sourceCounts := getRackConflict(source, entry.holders), entry.index.getCopyCounts(source)
+	findTarget := func(maxUtilization float64, maxConflict int) *nodeEntry {
+		retainedNodes := slices.DeleteFunc(slices.Clone(entry.holders), func(node *nodeEntry) bool { return node == source })
+		target := p.findTarget(targetQuery{
+			index: entry.index, excluded: entry.holders, retainedNodes: retainedNodes, allowsSharedRack: maxConflict > 0,
+			maxIncomingCount: math.MaxInt, size: entry.size, maxUtilization: maxUtilization,
+		})
+		if target == nil || getRackConflict(target, retainedNodes) > maxConflict {
+			return nil
+		}
+		return target
+	}
+	if sourceConflict > 0 && p.rackCount > 1 {
+		if target := findTarget(0, sourceConflict-1); target != nil {
+			return target
+		}
+	}
+	if bounds.lacksDiskReports {
+		return nil
+	}
+	if utilization := source.getUtilization(0); utilization > p.limits.high && entry.size > 0 {
+		if target := findTarget(p.limits.low, sourceConflict); target != nil {
+			return target
+		}
+		return findTarget(min(utilization, 1)-minUtilizationGain, sourceConflict)
+	}
+	maxUtilization := max(p.limits.low, min(source.getUtilization(-entry.size), p.limits.high-highLimitMargin))
+	if improvesBalance(sourceCounts, bounds.lowestCounts) ||
+		maxUtilization >= bounds.lowestFullerUtilization && improvesBalance(sourceCounts, bounds.lowestFullerCounts) {
+		if target := findTarget(maxUtilization, sourceConflict); target != nil && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) {
+			return target
+		}
+	}
+	return nil
 }
 
 // planPrimaryMove hands off a primary whose copy is surplus, or whose node leads too many shards.

@@ -113,11 +113,21 @@ func chooseRotation(ring []*nodeEntry, shardCount int) int {
 	return bestRotation
 }
 
-// planInitialCopies gives the shard the ring's nodes from start on. Racks of unequal size make some
-// of those unsuitable; the least loaded suitable node then takes their place.
+// planInitialCopies gives the shard the ring's nodes from start on. Racks of unequal size and lack of space make
+// some of those unsuitable; the suitable node with the lowest cost then takes their place.
 func (p *Planner) planInitialCopies(plan *Plan, shard *protocol.Shard, ring []*nodeEntry, start int) {
 	index := p.shards[shard.Id].index
 	chosen := []*nodeEntry{ring[start%len(ring)]}
+	// Within a round, a node's count runs ahead of the lowest by less than the number of copies.
+	isAffordable := func(node, cheapest *nodeEntry) bool {
+		allowance := float64(shard.TargetCopyCount) * p.getWeight(node, 0)
+		return p.getCopyCost(index, node, 0).weightedCount < p.getCopyCost(index, cheapest, 0).weightedCount+allowance
+	}
+	if p.getWeight(chosen[0], 0) < 1 {
+		if cheapest := p.findTarget(targetQuery{index: index, maxIncomingCount: math.MaxInt}); cheapest != nil && !isAffordable(chosen[0], cheapest) {
+			chosen[0] = cheapest
+		}
+	}
 	for len(chosen) < int(shard.TargetCopyCount) {
 		target := p.findTarget(targetQuery{
 			index: index, excluded: chosen, retainedNodes: chosen,
@@ -126,10 +136,8 @@ func (p *Planner) planInitialCopies(plan *Plan, shard *protocol.Shard, ring []*n
 		if target == nil {
 			break
 		}
-		// Within a round, a node's count runs ahead of the lowest by less than the number of copies.
 		neighbor := ring[(start+len(chosen))%len(ring)]
-		if !slices.Contains(chosen, neighbor) && getRackConflict(neighbor, chosen) <= getRackConflict(target, chosen) &&
-			index.getLoad(neighbor).copyCount < index.getLoad(target).copyCount+int32(shard.TargetCopyCount) {
+		if !slices.Contains(chosen, neighbor) && getRackConflict(neighbor, chosen) <= getRackConflict(target, chosen) && isAffordable(neighbor, target) {
 			target = neighbor
 		}
 		chosen = append(chosen, target)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -19,11 +20,11 @@ type nodeEntry struct {
 	slot   int
 	shards map[protocol.ShardID]bool
 	total  load
+	// receivedShards holds the shards that list the node among their receivers.
+	receivedShards []protocol.ShardID
 	// The recoveries in progress that the node receives and sends.
 	incomingCount, outgoingCount int
-	// restoringCount counts the recovering copies that load from a repository instead, and take no recovery slot.
-	restoringCount int
-	logCopyCount   int
+	logCopyCount                 int
 	// disk is nil until the node's first report. hasRefusedCopy is set if a copy has not fit since the latest one.
 	disk           *protocol.DiskReport
 	hasRefusedCopy bool
@@ -31,6 +32,10 @@ type nodeEntry struct {
 	reservedSize int64
 	// unreportedSize is what the latest disk report lacks of the copies that have become members since.
 	unreportedSize int64
+	// usedSize sums the sizes of the copies that total counts. capacity is zero until the first disk report.
+	usedSize, capacity int64
+	// balancedUtilization is the utilization at which a disk report last started a balancing pass.
+	balancedUtilization float64
 }
 
 func (n *nodeEntry) acceptsCopies() bool {
@@ -42,7 +47,7 @@ func (n *nodeEntry) canCatchUp() bool {
 }
 
 func (n *nodeEntry) isReceiving() bool {
-	return n.incomingCount+n.restoringCount > 0
+	return len(n.receivedShards) > 0
 }
 
 func (n *nodeEntry) isDraining() bool {
@@ -73,16 +78,13 @@ func (l *indexLoads) addLoad(node *nodeEntry, change load) {
 	}
 }
 
-func (l *indexLoads) compareCopyLoads(a, b *nodeEntry) int {
-	return cmp.Or(cmp.Compare(l.getLoad(a).copyCount, l.getLoad(b).copyCount), cmp.Compare(a.total.copyCount, b.total.copyCount))
-}
-
 func (l *indexLoads) comparePrimaryLoads(a, b *nodeEntry) int {
 	return cmp.Or(cmp.Compare(l.getLoad(a).primaryCount, l.getLoad(b).primaryCount), cmp.Compare(a.total.primaryCount, b.total.primaryCount))
 }
 
 // shardEntry records what a shard contributes to its nodes' counters.
 type shardEntry struct {
+	id    protocol.ShardID
 	index *indexLoads
 	// holders has the nodes with a copy. leavingHolder is among them, and its copy is not counted.
 	holders       []*nodeEntry
@@ -90,6 +92,8 @@ type shardEntry struct {
 	receivers     []*nodeEntry
 	primary       *nodeEntry
 	isRestoring   bool
+	// size is the last reported size of the primary's copy, which stands for that of every copy.
+	size int64
 	// logHolders and baseHolders have the log copies and base copies, which holders omits.
 	logHolders, baseHolders []*nodeEntry
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
@@ -136,12 +140,17 @@ func (e *shardEntry) addContribution(sign int) {
 	for _, node := range e.holders {
 		if node != e.leavingHolder {
 			e.index.addLoad(node, load{copyCount: int32(sign)})
+			node.usedSize += int64(sign) * e.size
 		}
 	}
 	for _, node := range e.receivers {
+		if sign > 0 {
+			node.receivedShards = append(node.receivedShards, e.id)
+		} else {
+			node.receivedShards = slices.DeleteFunc(node.receivedShards, func(id protocol.ShardID) bool { return id == e.id })
+		}
 		if e.isRestoring {
-			node.restoringCount += sign
-			continue
+			continue // The copy loads from a repository, and takes no recovery slot.
 		}
 		node.incomingCount += sign
 		if e.primary != nil {
@@ -189,6 +198,10 @@ type targetQuery struct {
 	maxIncomingCount int
 	// size is the copy's bytes, or zero if it is small or unknown.
 	size int64
+	// maxUtilization, unless it is zero, bounds the node's utilization with the copy.
+	maxUtilization float64
+	// avoidsFullNodes waits for a busy node rather than take one that the copy would have to leave again.
+	avoidsFullNodes bool
 	// The copy may use ownReservation, and with ignoresReservations those of other shards.
 	ownReservation      reservation
 	ignoresReservations bool
@@ -236,28 +249,37 @@ func getRackConflict(node *nodeEntry, retainedNodes []*nodeEntry) int {
 	return conflict
 }
 
-// findTarget returns the least loaded node among those with the least rack conflict, or nil if there
+// findTarget returns the node with the lowest cost among those with the least rack conflict, or nil if there
 // is none or all of those are at maxIncomingCount.
 func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 	var best *nodeEntry
-	leastConflict := -1
-	if !query.allowsSharedRack {
-		leastConflict = 0
+	var bestCost copyCost
+	// A rack conflict adds at least 2 to a node's penalty, and a utilization above the high limit adds 1.
+	leastPenalty := 1
+	if query.allowsSharedRack {
+		leastPenalty = math.MaxInt
 	}
 	for _, node := range p.nodeList {
-		if leastConflict == 0 && best != nil && query.index.compareCopyLoads(node, best) >= 0 {
+		// A node's weighted count is at least its count.
+		if leastPenalty == 0 && best != nil && (copyCost{float64(query.index.getLoad(node).copyCount + 1), node.total.copyCount}).compareTo(bestCost) >= 0 {
 			continue
 		}
-		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
+		utilization := node.getUtilization(query.size)
+		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || query.maxUtilization > 0 && utilization > query.maxUtilization ||
+			slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
 			continue
 		}
-		conflict := getRackConflict(node, query.retainedNodes)
-		if leastConflict < 0 || conflict < leastConflict {
-			best, leastConflict = nil, conflict
+		penalty := 2 * getRackConflict(node, query.retainedNodes)
+		if query.avoidsFullNodes && utilization > p.limits.high {
+			penalty++
 		}
-		if conflict == leastConflict && node.incomingCount < query.maxIncomingCount &&
-			(best == nil || query.index.compareCopyLoads(node, best) < 0) {
-			best = node
+		if penalty < leastPenalty {
+			best, leastPenalty = nil, penalty
+		}
+		if penalty == leastPenalty && node.incomingCount < query.maxIncomingCount {
+			if cost := p.getCopyCost(query.index, node, query.size); best == nil || cost.compareTo(bestCost) < 0 {
+				best, bestCost = node, cost
+			}
 		}
 	}
 	return best

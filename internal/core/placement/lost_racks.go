@@ -50,12 +50,12 @@ func (p *Planner) lacksOnlyLostRacks(shard *protocol.Shard, copies copySummary) 
 	return liveCount < int(shard.TargetCopyCount) && len(copies.finalNodes) >= liveCount
 }
 
-// hasSurplusInLiveRacks reports whether a member has been replaced while a rack is lost. A member that is not leaving
-// stays unless the shard lists too many copies, so one from before the lost rack joined the cluster is not dropped.
+// hasSurplusInLiveRacks reports whether a member has been replaced while a rack has been lost for the rebuild delay.
+// A member that is not leaving stays unless the shard lists too many copies, so the shards that never had a copy in that rack keep theirs.
 func (p *Planner) hasSurplusInLiveRacks(shard *protocol.Shard, copies copySummary) bool {
 	entry := p.shards[shard.Id]
 	isLeaving := func(node *nodeEntry) bool { return node.record.IsDraining || node == entry.moveSource }
-	return p.lacksOnlyLostRacks(shard, copies) && len(shard.InSync) > p.getLiveCopyTarget(shard) &&
+	return p.lacksOnlyLostRacks(shard, copies) && len(shard.InSync) > p.getLiveCopyTarget(shard) && p.countNodesInLostRacks(copies.retainedNodes) == 0 &&
 		(len(entry.holders) > int(shard.TargetCopyCount) || slices.ContainsFunc(entry.holders[:len(shard.InSync)], isLeaving))
 }
 

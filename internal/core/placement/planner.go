@@ -68,6 +68,7 @@ type Planner struct {
 	rackCount int
 	// lostRacks caches the result of getLostRacks, and is nil after a change of the nodes.
 	lostRacks map[string]bool
+	limits    utilizationLimits
 	// expectsDiskReports bounds the wait of awaitsDiskReports.
 	expectsDiskReports bool
 
@@ -88,6 +89,7 @@ func NewPlanner(options Options, state *cluster.State) *Planner {
 		unsettledShards: map[protocol.ShardID]bool{},
 	}
 	p.UpdateState(state, state.BuildSnapshot())
+	p.updateUtilizationLimits()
 	return p
 }
 
@@ -110,7 +112,7 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 		if index.Deletion == nil && p.shards[index.FirstShardId] == nil {
 			loads := &indexLoads{}
 			for number := range uint64(index.Settings.GetShardCount()) {
-				p.shards[index.FirstShardId+number] = &shardEntry{index: loads}
+				p.shards[index.FirstShardId+number] = &shardEntry{id: index.FirstShardId + number, index: loads}
 			}
 		}
 	}
@@ -204,6 +206,9 @@ func (p *Planner) ListUnsettledShards() []protocol.ShardID {
 // need allowsBalancing.
 func (p *Planner) BuildPlan(isBusy func(protocol.ShardID) bool, allowsBalancing bool) Plan {
 	var plan Plan
+	if p.needsRepairPass || p.needsBalancePass {
+		p.updateUtilizationLimits()
+	}
 	p.planRepairs(&plan, isBusy)
 	if allowsBalancing && len(p.repairQueue)+len(plan.Placements) == 0 {
 		p.planBalancing(&plan, isBusy)

@@ -204,6 +204,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size,
 		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
 	}
+	query.avoidsFullNodes = size > 0 && !query.ignoresReservations
 	target := p.findTarget(query)
 	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
 		return target
@@ -276,7 +277,7 @@ func (p *Planner) chooseSurplusMember(shard *protocol.Shard) *protocol.Copy {
 			compareBools(isLeaving(a), isLeaving(b)),
 			cmp.Compare(getRackConflict(nodeA, memberNodes), getRackConflict(nodeB, memberNodes)),
 			compareBools(a.Id != shard.PrimaryCopyId, b.Id != shard.PrimaryCopyId),
-			entry.index.compareCopyLoads(nodeA, nodeB),
+			p.compareCopyCosts(entry.index, nodeA, nodeB),
 		)
 	})
 }

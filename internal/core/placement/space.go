@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -17,16 +18,29 @@ func AddGrowthMargin(size int64) int64 {
 // SetDiskReport updates the free space and the copy sizes of a node that exists in the state.
 func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
 	node := p.nodes[id]
-	if node.hasRefusedCopy {
+	if node.hasRefusedCopy || node.disk == nil {
 		p.requestPasses()
 	}
-	p.needsRepairPass = p.needsRepairPass || node.isReceiving() || node.disk == nil
+	p.needsRepairPass = p.needsRepairPass || node.isReceiving()
 	node.disk, node.hasRefusedCopy, node.unreportedSize = report, false, 0
+	for id := range node.shards {
+		if entry, shard := p.shards[id], p.state.GetShard(id); shard.GetPrimary().GetNodeId() == node.record.Id {
+			entry.addContribution(-1)
+			entry.size = report.GetCopySizes()[shard.PrimaryCopyId]
+			entry.addContribution(1)
+		}
+	}
+	node.capacity = computeCapacity(report)
+	if utilization := min(node.getUtilization(0), 1); math.Abs(utilization-node.balancedUtilization) >= utilizationStep {
+		node.balancedUtilization, p.needsBalancePass = utilization, true
+	}
 }
 
 // SetExpectsDiskReports says whether a node's first disk report may still be on its way.
 func (p *Planner) SetExpectsDiskReports(expectsReports bool) {
-	p.needsRepairPass = p.needsRepairPass || p.awaitsDiskReports() && !expectsReports
+	if !expectsReports && p.awaitsDiskReports() {
+		p.requestPasses()
+	}
 	p.expectsDiskReports = expectsReports
 }
 
@@ -52,10 +66,8 @@ func (p *Planner) checkSpace(node *nodeEntry, size, reservedSize int64) bool {
 		return true
 	}
 	neededSize := AddGrowthMargin(size) + reservedSize + node.unreportedSize
-	if node.isReceiving() {
-		for id := range node.shards {
-			neededSize += p.getMissingSize(p.state.GetShard(id), node)
-		}
+	for _, id := range node.receivedShards {
+		neededSize += p.getMissingSize(p.state.GetShard(id), node)
 	}
 	hasSpace := neededSize <= node.disk.GetAvailableSize()
 	node.hasRefusedCopy = node.hasRefusedCopy || !hasSpace
