@@ -15,8 +15,8 @@ const (
 	highLimitMargin, minHighLimit = 0.1, 0.75
 	// minUtilizationGain is how far the target of a move for space must stay below its source.
 	minUtilizationGain = 0.05
-	// A change of utilizationStep in a node's utilization starts a balancing pass.
-	utilizationStep = 0.01
+	// A balancing pass starts when a node's used size or capacity has changed by this fraction of the capacity.
+	balancingStep = 0.01
 	// minWeight keeps the cost of a full node finite.
 	minWeight = 0.01
 )

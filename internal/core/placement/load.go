@@ -34,8 +34,8 @@ type nodeEntry struct {
 	unreportedSize int64
 	// usedSize sums the sizes of the copies that total counts. capacity is zero until the first disk report.
 	usedSize, capacity int64
-	// balancedUtilization is the utilization at which a disk report last started a balancing pass.
-	balancedUtilization float64
+	// balancedSize and balancedCapacity are their values when a disk report last started a balancing pass.
+	balancedSize, balancedCapacity int64
 }
 
 func (n *nodeEntry) acceptsCopies() bool {

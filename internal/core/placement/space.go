@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -31,8 +30,9 @@ func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport)
 		}
 	}
 	node.capacity = computeCapacity(report)
-	if utilization := min(node.getUtilization(0), 1); math.Abs(utilization-node.balancedUtilization) >= utilizationStep {
-		node.balancedUtilization, p.needsBalancePass = utilization, true
+	if change := max(node.usedSize-node.balancedSize, node.balancedSize-node.usedSize, node.capacity-node.balancedCapacity,
+		node.balancedCapacity-node.capacity); float64(change) >= balancingStep*float64(node.capacity) {
+		node.balancedSize, node.balancedCapacity, p.needsBalancePass = node.usedSize, node.capacity, true
 	}
 }
 
