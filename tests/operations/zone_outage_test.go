@@ -70,7 +70,9 @@ func TestLostZoneIsNotRebuiltUntilItsNodesAreRemoved(t *testing.T) {
 	f.waitForPlacement(survivors, 2*shardCount, acceptAnyCounts)
 
 	f.RequireNoError(devcluster.StartAll(lost...))
-	f.waitForPlacement(nodes, 3*shardCount, func(copyCount, primaryCount int) bool { return copyCount == 6 && primaryCount >= 1 && primaryCount <= 3 })
+	f.waitForPlacement(nodes, 3*shardCount, func(copyCount, primaryCount int) bool {
+		return copyCount == 6 && primaryCount >= 1 && primaryCount <= 3
+	})
 
 	devcluster.KillAll(lost...)
 	f.waitForReport("all nodes of rack rack2 are down")
