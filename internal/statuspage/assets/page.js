@@ -13,7 +13,7 @@ const MAX_NODE_LINK_COUNT = 6;
 const MAX_GATEWAY_COUNT = 10;
 const MAX_SHARD_CELL_COUNT = 3000;
 const HEALTH_BY_LETTER = { g: "green", y: "yellow", r: "red" };
-const EVENT_TONES = { data_loss: "red", gateway_down: "red", gateway_up: "green", promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red", node_slow: "yellow", node_recovered: "green" };
+const EVENT_TONES = { data_loss: "red", gateway_down: "red", gateway_up: "green", promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red", old_disk: "red", node_slow: "yellow", node_recovered: "green" };
 
 const collator = new Intl.Collator("en", { numeric: true });
 const getElement = (id) => document.getElementById(id);
