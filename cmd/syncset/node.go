@@ -93,7 +93,7 @@ func addFrontendFlags(flags *pflag.FlagSet, options *node.Options, httpListen *s
 	flags.StringSliceVar(&options.Controllers, "controllers", nil, "HOST:PORT of each controller (required)")
 	flags.StringVar(httpListen, "http-listen", "127.0.0.1:9200", "HOST:PORT for clients")
 	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")
-	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", 50*time.Millisecond, "latency to which a node limits its requests in flight once thousands are slow")
+	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", 50*time.Millisecond, "latency to which a node limits its requests in flight under overload")
 	security.AddFlags(flags)
 }
 
