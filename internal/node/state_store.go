@@ -115,11 +115,11 @@ func (s *storage) recordLogRange() error {
 func (s *storage) acceptState(state *cluster.State, isFull bool) error {
 	saved, previous := s.savedStates.saved.Load(), s.acceptedState.Load()
 	if previous == nil {
-		if err := cmp.Or(state.CheckContinuity(saved, s.initialCopies), s.checkLostState(state, saved)); err != nil {
+		if err := cmp.Or(state.CheckContinuity(saved, s.directory.identity.NodeID, s.initialCopies), s.checkLostState(state, saved)); err != nil {
 			return err
 		}
 	} else if isFull {
-		if err := state.CheckContinuity(previous, nil); err != nil {
+		if err := state.CheckContinuity(previous, s.directory.identity.NodeID, nil); err != nil {
 			return err
 		}
 	}

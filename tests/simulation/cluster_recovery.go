@@ -33,7 +33,7 @@ func (r *recoveryCollection) listStates() []*cluster.State {
 // acceptState makes the checks and the write that precede each ApplyState.
 func (p *nodeProcess) acceptState(state *cluster.State) {
 	if p.state == nil {
-		if err := state.CheckContinuity(p.disk.savedState, p.disk.listInitialCopies()); err != nil {
+		if err := state.CheckContinuity(p.disk.savedState, p.disk.nodeID, p.disk.listInitialCopies()); err != nil {
 			reportViolation("control plane", "node %s refuses a state within the fault model: %v", p.node.name, err)
 		}
 	}

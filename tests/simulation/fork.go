@@ -138,5 +138,5 @@ func (w *world) enableNode(n *node) {
 // acceptsState reports whether a stopped node would start under state, instead of exiting.
 func (n *node) acceptsState(state *cluster.State) bool {
 	saved := n.disk.savedState
-	return state.CheckContinuity(saved, n.disk.listInitialCopies()) == nil && (saved == nil || !state.LacksAncestor(saved) || state.CheckDivergedState(saved, n.disk.nodeID) == nil)
+	return state.CheckContinuity(saved, n.disk.nodeID, n.disk.listInitialCopies()) == nil && (saved == nil || !state.LacksAncestor(saved) || state.CheckDivergedState(saved, n.disk.nodeID) == nil)
 }

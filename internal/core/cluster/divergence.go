@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/core/protocol"
 )
 
@@ -25,9 +27,36 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 	}
 	slices.Sort(names)
 	recovery := recoverHistory(base, reports, divergedIDs, unixSeconds)
+	recovery.State = recovery.State.adoptDivergedClocks(states, divergedIDs)
 	recovery.Risks = slices.Insert(recovery.Risks, 0, fmt.Sprintf("the cluster state on %s has diverged from that on the other nodes, as after a start of controllers "+
 		"with old disks; the changes and writes that only those nodes have are not recovered, and their copies are kept for `syncset salvage`", strings.Join(names, ", ")))
 	return recovery
+}
+
+// adoptDivergedClocks returns s with a retention clock and watermarks that are not ahead of those of any history from which a
+// shard continues. Such a shard has that history's stamps, so its documents and tombstones would be removed early by the difference.
+func (s *State) adoptDivergedClocks(states map[protocol.NodeID]*State, divergedIDs map[protocol.NodeID]bool) *State {
+	e := newEditor(s)
+	for shard := range s.IterateShards {
+		if node := shard.GetPrimary().GetNodeId(); divergedIDs[node] {
+			e.RetentionClock = min(e.RetentionClock, states[node].RetentionClock)
+			index, other := e.FindIndexByShard(shard.Id), states[node].FindIndexByShard(shard.Id)
+			if other != nil && GetExpiryWatermark(other) < GetExpiryWatermark(index) {
+				index = proto.CloneOf(index)
+				index.ExpiryWatermarkNs = other.ExpiryWatermarkNs
+				e.indices.putRecord(index.Name, index)
+			}
+		}
+	}
+	for _, index := range listRecords(e.Indices) {
+		// A pause that ended before its start would add to the ages.
+		if pause := index.AgePause; pause != nil && !pause.HasEnded && e.RetentionClock < s.RetentionClock {
+			index = proto.CloneOf(index)
+			index.AgePause.StartNs = min(pause.StartNs, int64(e.RetentionClock))
+			e.indices.putRecord(index.Name, index)
+		}
+	}
+	return e.State
 }
 
 // selectHistory returns the newest state of the history to follow, and the nodes whose states are from another one.

@@ -146,7 +146,7 @@ func TestResetReusesNoIdentifier(t *testing.T) {
 		if f.state.HasIssuedCopy(lostShard.Id, lostShard.PrimaryCopyId) || f.state.IsCopyVerified(old.InSync[1]) || f.state.IsPrimaryAvailable(old) {
 			t.Error("expected the lost copy to be unknown, and the survivor's members to be unverified")
 		}
-		if err := f.state.CheckContinuity(lost, []*protocol.CopyReport{{ShardId: lostShard.Id, CopyId: lostShard.PrimaryCopyId}}); err != nil {
+		if err := f.state.CheckContinuity(lost, 1, []*protocol.CopyReport{{ShardId: lostShard.Id, CopyId: lostShard.PrimaryCopyId}}); err != nil {
 			t.Error(err)
 		}
 		lost, lostShard = f.state, shard
@@ -179,7 +179,7 @@ func TestNodeDetectsLostChanges(t *testing.T) {
 		"reused id, then reset": {cluster.ResetIdentifiers(f.state, 0), withIndex, copies, "belongs to index [a/a]"},
 		"reused copy id":        {f.state, nil, []*protocol.CopyReport{{ShardId: 1, CopyId: shard.PrimaryCopyId}}, "but its id to shard 2"},
 	} {
-		if err := test.state.CheckContinuity(test.saved, test.copies); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+		if err := test.state.CheckContinuity(test.saved, 1, test.copies); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%s: err=%v, expected %q", name, err, test.expectedError)
 		}
 	}

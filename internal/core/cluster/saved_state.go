@@ -61,9 +61,9 @@ func (s *State) MayUseUnsavedNode(previous, saved *State) bool {
 // CheckContinuity returns an error if s lacks a change to the node's data, so that acting on s could delete
 // or misread a copy. previous, which may be nil, is an earlier state of the node, and copies are those that it
 // had before it registered. A recovery after previous has accepted the loss, and leaves only id conflicts.
-func (s *State) CheckContinuity(previous *State, copies []*protocol.CopyReport) error {
+func (s *State) CheckContinuity(previous *State, node protocol.NodeID, copies []*protocol.CopyReport) error {
 	previous = cmp.Or(previous, &State{})
-	evidence := s.findConflictingCopy(previous, copies)
+	evidence := s.findConflictingCopy(previous, node, copies)
 	if evidence != "" {
 		return fmt.Errorf("the control plane has lost committed changes and reused an id: %s; the data directory is unchanged; "+
 			"move it aside, and start the node with an empty one", evidence)
@@ -77,7 +77,7 @@ func (s *State) CheckContinuity(previous *State, copies []*protocol.CopyReport) 
 	return nil
 }
 
-func (s *State) findConflictingCopy(previous *State, copies []*protocol.CopyReport) string {
+func (s *State) findConflictingCopy(previous *State, node protocol.NodeID, copies []*protocol.CopyReport) string {
 	shardIDs := map[protocol.CopyID]protocol.ShardID{}
 	for _, stored := range copies {
 		shardIDs[stored.CopyId] = stored.ShardId
@@ -88,7 +88,9 @@ func (s *State) findConflictingCopy(previous *State, copies []*protocol.CopyRepo
 	}
 	for shard := range s.IterateShards {
 		for listed := range shard.IterateCopies {
-			if id, isStored := shardIDs[listed.Id]; isStored && id != shard.Id {
+			// After a recovery of diverged histories, two nodes can store different copies under one id.
+			isAccepted := listed.NodeId != node && listed.Id < s.GetRecoveryID()
+			if id, isStored := shardIDs[listed.Id]; isStored && id != shard.Id && !isAccepted {
 				return fmt.Sprintf("copy %d belongs to shard %d, but its id to shard %d", listed.Id, id, shard.Id)
 			}
 		}
