@@ -28,3 +28,17 @@ func (s *State) LacksAncestor(previous *State) bool {
 	}
 	return previous.Version > s.Version || actual.GetId() != expected.Id
 }
+
+// RecordAncestry makes the metadata of a snapshot that begins in s identify its history, for HasLostSnapshotHistory.
+// It names the next version, because the snapshot's start is the first change that an image of the disks can lack.
+func (s *State) RecordAncestry(metadata *protocol.StateDelta) {
+	if leadership := s.findLeadership(s.Version); leadership != nil {
+		metadata.Version, metadata.Leaderships = s.Version+1, []*protocol.Leadership{leadership}
+	}
+}
+
+// HasLostSnapshotHistory reports whether this cluster took the snapshot with metadata, and s may descend from older disks.
+// Its shards can then have used the snapshot's seq_nos for other writes, under the same history id.
+func (s *State) HasLostSnapshotHistory(metadata *protocol.StateDelta) bool {
+	return s.HasVersion(VersionTermLineage) && metadata.ClusterId == s.ClusterID && s.LacksAncestor(&State{Version: metadata.Version, leaderships: metadata.Leaderships})
+}
