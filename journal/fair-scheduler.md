@@ -73,4 +73,6 @@ In the same runs, 500 connections of `depot-batches` saturated three nodes with 
 ## The write buffer's index
 
 The index of a large write buffer is now 64 tables, as in `79917b8`. With 700,000 keys on a busy machine, the longest `Put` fell from 20, 36 and 24 ms to 7, 12 and 9 ms, at the same mean of about 0.5 µs.
-The request history's blocks of that commit were not ported.
+
+The request history's blocks of that commit were not ported. Its longest append, in three runs on a busy machine, was at most 0.4 ms at 2,000 writes per second and shard, 0.6 to 8 ms at 20,000, and 9 to 62 ms at 200,000.
+So only a shard that takes a whole node's load would gain, and the history's rules for silent senders now index whole generations.

@@ -71,7 +71,8 @@ func (l *limiter) checkPace(now time.Duration) (isReached bool) {
 		l.pacedCost = 0
 		return false
 	}
-	if increase := int(float64(l.limit) * float64(now-l.pacedTime) / float64(min(max(l.meanLatency, 1), l.target))); increase > 0 {
+	latency := min(max(l.meanLatency, 1), l.target)
+	if increase := int(float64(l.limit) * float64(min(now-l.pacedTime, 2*latency)) / float64(latency)); increase > 0 {
 		l.pacedCost, l.pacedTime = min(max(l.pacedCost, -l.limit)+increase, 1+l.limit/4), now
 	}
 	l.period.hasReachedLimit = l.period.hasReachedLimit || l.pacedCost <= 0

@@ -310,7 +310,8 @@ func (s *Scheduler) reviewQueues(effects Effects) {
 	for _, class := range [...]Class{ClassWrite, ClassRead, ClassBatch, ClassUpload, classLight, classHot} {
 		for state := &s.classes[class]; state.queue.length > 0 && s.refuseIfAbandoned(state.queue.first, effects); {
 		}
-		for credit, next := s.classes[class].queue.first, (*Credit)(nil); credit != nil; credit = next {
+		for next := s.classes[class].queue.first; next != nil; {
+			credit := next
 			next = credit.next
 			if newClass := s.selectClass(credit); newClass > class {
 				s.unlinkCredit(credit)
