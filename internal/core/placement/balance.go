@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -96,7 +97,7 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, bounds targetBound
 		// A move waits for the best target. One to the second best would be followed by another move.
 		target := p.findMoveTarget(shard, source, bounds)
 		if target != nil && target.incomingCount < p.options.MaxRecoveriesPerNode && target.condition.AcceptsPrimaries {
-			entry.moveSource = source
+			entry.moveSource, entry.lastMove = source, moveRecord{source, source.getUtilization(-entry.size), len(p.nodeList), len(p.shards)}
 			p.countNewCopy(shard.Id, target)
 			plan.Placements = append(plan.Placements, &protocol.Placement{
 				ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, AddedNodeIds: []protocol.NodeID{target.record.Id},
@@ -105,6 +106,20 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, bounds targetBound
 		}
 	}
 	return false
+}
+
+// moveRecord describes the cluster after a copy has left source.
+type moveRecord struct {
+	source                *nodeEntry
+	sourceUtilization     float64
+	nodeCount, shardCount int
+}
+
+// reversesMove reports whether target is the node that move left, although it has gained no space since, and the
+// numbers of nodes and shards are the same. Growing data alone can make the counts favor such a move.
+func (p *Planner) reversesMove(move moveRecord, target *nodeEntry) bool {
+	return target == move.source && move.nodeCount == len(p.nodeList) && move.shardCount == len(p.shards) &&
+		target.getUtilization(0) > move.sourceUtilization-highLimitMargin
 }
 
 // findMoveTarget returns the best node for the shard's copy on source, or nil if the copy should stay.
@@ -139,7 +154,8 @@ func (p *Planner) findMoveTarget(shard *protocol.Shard, source *nodeEntry, bound
 	maxUtilization := max(p.limits.low, min(source.getUtilization(-entry.size), p.limits.high-highLimitMargin))
 	if improvesBalance(sourceCounts, bounds.lowestCounts) ||
 		maxUtilization >= bounds.lowestFullerUtilization && improvesBalance(sourceCounts, bounds.lowestFullerCounts) {
-		if target := findTarget(maxUtilization, sourceConflict); target != nil && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) {
+		target := findTarget(maxUtilization, sourceConflict)
+		if target != nil && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) && !p.reversesMove(entry.lastMove, target) {
 			return target
 		}
 	}
@@ -170,15 +186,20 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	}
 }
 
-// findHandoffTarget returns the started replica whose node leads the fewest shards, or nil.
+// findHandoffTarget returns the started replica whose node leads the fewest shards, or nil. A node in a backoff is the
+// last choice, and only of a primary on a full disk, whose shard refuses writes until the handoff.
 func (p *Planner) findHandoffTarget(shard *protocol.Shard) *protocol.Copy {
 	var best *protocol.Copy
 	for _, member := range shard.InSync {
 		node := p.nodes[member.NodeId]
-		if member.Id == shard.PrimaryCopyId || !p.state.IsCopyStarted(member) || !node.condition.AcceptsPrimaries || node.record.IsDraining {
+		isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && p.shards[shard.Id].primary.condition.IsDiskFull
+		if member.Id == shard.PrimaryCopyId || !p.state.IsCopyStarted(member) || !isEligible || node.record.IsDraining {
 			continue
 		}
-		if best == nil || p.ComparePrimaryLoads(shard.Id, member.NodeId, best.NodeId) < 0 {
+		if best == nil || cmp.Or(
+			compareBools(p.nodes[best.NodeId].condition.AcceptsPrimaries, node.condition.AcceptsPrimaries),
+			p.ComparePrimaryLoads(shard.Id, member.NodeId, best.NodeId),
+		) < 0 {
 			best = member
 		}
 	}

@@ -68,6 +68,12 @@ func (e *shardEntry) releaseReservation() {
 	}
 }
 
+// isKeptAsFallback reports whether node's copy on a full disk stays as a recovering copy, because the shard's only other
+// copy is on a node in a backoff, which has just failed or reported damage.
+func isKeptAsFallback(node *nodeEntry, copies copySummary) bool {
+	return node.condition.IsDiskFull && !node.record.IsDraining && len(copies.finalNodes) == 1 && !copies.finalNodes[0].condition.AcceptsPrimaries
+}
+
 // hasRemovedFullMember reports whether the shard lacks a member, and has a recovering copy on a full disk.
 func (p *Planner) hasRemovedFullMember(shard *protocol.Shard) bool {
 	return len(shard.InSync) < int(shard.TargetCopyCount) &&

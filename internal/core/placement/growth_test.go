@@ -136,13 +136,17 @@ func (m *diskModel) runRound() (hasChanged bool) {
 			m.completeHandoffs()
 		}
 	}
+	m.completeRecoveries(func(*protocol.Copy) bool { return true })
+	return hasChanged
+}
+
+func (m *diskModel) completeRecoveries(isCaughtUp func(*protocol.Copy) bool) {
 	m.changeShards(func(shard *protocol.Shard) *protocol.ShardChange {
-		if len(shard.Recovering) == 0 {
+		if !slices.ContainsFunc(shard.Recovering, isCaughtUp) {
 			return nil
 		}
-		return clustertest.BuildShardChange(m.state, shard, func(*protocol.Copy) bool { return true })
+		return clustertest.BuildShardChange(m.state, shard, isCaughtUp)
 	})
-	return hasChanged
 }
 
 func (m *diskModel) completeHandoffs() {

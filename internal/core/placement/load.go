@@ -99,6 +99,8 @@ type shardEntry struct {
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
 	// and cancels the move.
 	moveSource *nodeEntry
+	// lastMove is the shard's latest balancing move under this leader.
+	lastMove moveRecord
 	// reservation is recomputed by each repair pass, so a new leader restores it.
 	reservation reservation
 }
@@ -202,6 +204,8 @@ type targetQuery struct {
 	maxUtilization float64
 	// avoidsFullNodes waits for a busy node rather than take one that the copy would have to leave again.
 	avoidsFullNodes bool
+	// avoidsBackoff prefers a node that accepts primaries, for a copy that has to become one.
+	avoidsBackoff bool
 	// The copy may use ownReservation, and with ignoresReservations those of other shards.
 	ownReservation      reservation
 	ignoresReservations bool
@@ -254,7 +258,7 @@ func getRackConflict(node *nodeEntry, retainedNodes []*nodeEntry) int {
 func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 	var best *nodeEntry
 	var bestCost copyCost
-	// A rack conflict adds at least 2 to a node's penalty, and a utilization above the high limit adds 1.
+	// A rack conflict adds at least 2 to a node's penalty, and a property that the query avoids adds 1.
 	leastPenalty := 1
 	if query.allowsSharedRack {
 		leastPenalty = math.MaxInt
@@ -270,7 +274,7 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 			continue
 		}
 		penalty := 2 * getRackConflict(node, query.retainedNodes)
-		if query.avoidsFullNodes && utilization > p.limits.high {
+		if query.avoidsFullNodes && utilization > p.limits.high || query.avoidsBackoff && !node.condition.AcceptsPrimaries {
 			penalty++
 		}
 		if penalty < leastPenalty {

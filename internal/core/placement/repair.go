@@ -131,7 +131,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	lacksOnlyLostRacks := p.lacksOnlyLostRacks(shard, copies)
 	for _, recovering := range shard.Recovering {
 		node := p.nodes[recovering.NodeId]
-		isUnneeded := isComplete || lacksOnlyLostRacks && !p.getLostRacks()[node.record.Rack]
+		isUnneeded := (isComplete || lacksOnlyLostRacks && !p.getLostRacks()[node.record.Rack]) && !isKeptAsFallback(node, copies)
 		if isUnneeded && !addsRack(node) || node.record.IsReplaced || p.exceedsSpace(shard, recovering) {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, recovering.Id)
 		}
@@ -143,7 +143,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 		surplus := p.chooseSurplusMember(shard)
 		switch node := p.nodes[surplus.NodeId]; {
 		case surplus.Id == shard.PrimaryCopyId: // It waits until planPrimaryMove has handed it off.
-		case addsRack(node) && !node.condition.IsDiskFull: // It stays as a recovering copy, for its rack.
+		case addsRack(node) && !node.condition.IsDiskFull, isKeptAsFallback(node, copies): // It stays as a recovering copy.
 			placement.FailedCopyIds = append(placement.FailedCopyIds, surplus.Id)
 		default:
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, surplus.Id)
@@ -205,6 +205,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
 	}
 	query.avoidsFullNodes = size > 0 && !query.ignoresReservations
+	query.avoidsBackoff = shard.TargetCopyCount == 1
 	target := p.findTarget(query)
 	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
 		return target

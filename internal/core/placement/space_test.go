@@ -149,3 +149,32 @@ func TestRemovalOfAFullMemberReservesSpaceForItsReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCopyLeavesAFullDiskDespiteABackoff(t *testing.T) {
+	// Node 1 is full, and node 2 has just reported damage.
+	for nodeCount, expectedPrimaryID := range map[int]protocol.NodeID{2: 2, 3: 3} {
+		m := newDiskModel(t, 3, slices.Repeat([]int64{testCopySize}, nodeCount)...)
+		m.applyChanges(clustertest.BuildIndexCreation("scans", 1, 0))
+		m.applyPlacements(&protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{1}})
+		m.planner.SetNodeCondition(1, placement.NodeCondition{IsUp: true, IsDiskFull: true})
+		m.planner.SetNodeCondition(2, placement.NodeCondition{IsUp: true, IsHealthy: true})
+		for range 4 {
+			if steps := m.buildPlan(true).Placements; len(steps) > 0 {
+				m.applyPlacements(steps...)
+				m.completeHandoffs()
+			}
+			m.completeRecoveries(func(listed *protocol.Copy) bool { return listed.NodeId != 1 })
+		}
+		shard := m.state.GetShard(1)
+		if len(shard.InSync) != 1 || shard.GetPrimary().NodeId != expectedPrimaryID || (len(shard.Recovering) == 1) != (expectedPrimaryID == 2) {
+			t.Fatalf("shard={%v}, expected its only member on node %d, and the old copy only beside one on node 2", shard, expectedPrimaryID)
+		}
+		if steps := m.buildPlan(true).Placements; len(steps) > 0 {
+			t.Fatalf("placements=%v during the backoff, expected none", steps)
+		}
+		m.planner.SetNodeCondition(2, healthyCondition)
+		if m.runRound(); len(m.state.GetShard(1).Recovering) > 0 {
+			t.Fatalf("shard={%v} after the backoff, expected no recovering copy", m.state.GetShard(1))
+		}
+	}
+}

@@ -36,7 +36,7 @@ func (s *Status) findShardProblems(view *cluster.Observation, reports map[protoc
 	addProblem(s.Shards.WithLogCopies, "accept writes with a log copy, which has the new writes but no earlier documents",
 		"Start the nodes that are down, or wait until their copies are rebuilt. Keep their disks until then: they have the documents that the log copies lack.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly-s.Shards.WithLogCopies, "lack a copy, but serve reads and writes",
-		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
+		"Copies catch up when their node returns, or are rebuilt after --rebuild-delay in a rack that has no copy of their shard.")
 	problems = append(problems, findRackProblems(view.State)...)
 	if s.ClusterID == "" {
 		problems = append(problems, Problem{"No registered node has answered, so it is unknown whether any shard serves.",
@@ -202,6 +202,7 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 		return problems
 	}
 	return slices.Insert(problems, 0, Problem{
-		strings.Join(downDescriptions, " "), "Start them. For a node that will not return, run `syncset remove-node NODE` once its copies are rebuilt.",
+		strings.Join(downDescriptions, " "),
+		"Start them. For a node that will not return, run `syncset remove-node NODE` once its copies are rebuilt, or to start a rebuild that waits for its rack.",
 	})
 }
