@@ -43,6 +43,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [A cheap leader change](leader-change.md)
 - [Flapping nodes](flapping-nodes.md)
 - [Placement](placement.md)
+- [Placement by free space](placement-by-free-space.md)
+- [Lost racks](lost-racks.md)
 - [Batching control-plane changes](control-plane-batching.md)
 - [Node sessions with the leader](control-plane-sessions.md)
 - [Sending the state to 1,000 nodes](state-distribution.md)

@@ -53,7 +53,7 @@ goes between all node pairs whatever the placement. The default stays at 8, beca
 
 Usually only the newest index takes writes, so each index is balanced first and the totals second. A copy or a primary moves if that
 lowers the sum of squared per-index counts, or keeps it and clearly lowers that of the totals, so balancing terminates. It pauses while a
-node that may return is down.
+node that may return is down. [Placement by free space](placement-by-free-space.md) adds the disks to this.
 
 ## Wrong guesses
 

@@ -109,3 +109,27 @@ func TestNodesOfAReturningRackGetAnotherRebuildDelay(t *testing.T) {
 		t.Fatalf("shards=%v, expected one copy per rack", slices.Collect(h.state.IterateShards))
 	}
 }
+
+func TestLostNodeIsRebuiltOnAllOtherNodesOfItsRackAtOnce(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = shortRebuildDelay
+	h := newHarness(t, options, 24, 3, 480)
+	h.blocksCatchUp = true
+	h.crashNode(h.nodes[3])
+	h.runFor(2 * shortRebuildDelay)
+	incomingCounts := map[protocol.NodeID]int{}
+	for shard := range h.state.IterateShards {
+		for _, recovering := range shard.Recovering {
+			if recovering.NodeId != 3 && h.state.Nodes[recovering.NodeId].Rack == "rack0" {
+				incomingCounts[recovering.NodeId]++
+			}
+		}
+	}
+	if lowest, _ := getRange(incomingCounts); len(incomingCounts) != 7 || lowest < 2 {
+		t.Fatalf("incomingCounts=%v, expected several copies for each of the rack's 7 other nodes", incomingCounts)
+	}
+	h.blocksCatchUp = false
+	if h.runUntil(5*time.Second, "all shards are green", h.isGreen); !h.hasDistinctRacks() {
+		t.Fatalf("shards=%v, expected one copy per rack", slices.Collect(h.state.IterateShards))
+	}
+}
