@@ -262,3 +262,17 @@ func TestRequestBacklogHoldsBackOnlyHotShards(t *testing.T) {
 		t.Errorf("others=%+v and hot=%+v, expected all 3,000 of the former, and at most four times as many of the latter", others, hot)
 	}
 }
+
+// The backlog of 75,000 operations takes 3 s at the spare 25,000 per second.
+func TestMixedBacklogDrainsAfterAStallAt75PercentOfCapacity(t *testing.T) {
+	m := newClusterModel(newSingles(ClassWrite, 12_500, 0), newDepotBatches(208, 0))
+	m.runPhase(time.Second)
+	m.idleTime = m.now + time.Second
+	m.runPhase(4*time.Second + 200*step)
+	m.runPhase(time.Second)
+	for index := range 2 {
+		if result := m.getResult(index); result.refusedCount > 0 || result.operationCount < 37_000 || result.p99 > targetLatency {
+			t.Errorf("group %d: %+v, expected no refusal and no backlog", index, result)
+		}
+	}
+}
