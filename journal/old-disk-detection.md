@@ -30,6 +30,9 @@ Heartbeats carry a stamp, the control plane commits it, and a registration with 
 | No compare-and-set | The delayed registration of an earlier process marks the disk of its successor |
 | A position is reported before its sync, or a start does not sync the recovered log | A power loss marks an intact disk |
 
+The simulator found one more. A copy that arrives as a snapshot can become a member of an idle shard without writing to the log. An earlier image of its node then had the same stamp, and was an
+unmarked witness with an empty copy. So the end of a transfer now writes an empty record.
+
 ## The rule for sole members
 
 The guess was that stamps would replace `first_outdated_incarnation` entirely. They replace its bookkeeping, but not its evidence: a directory that predates the verification of a sole member is

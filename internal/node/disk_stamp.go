@@ -43,6 +43,15 @@ func (s *storage) loadStartStamp(position uint64, isKnown bool) error {
 	return nil
 }
 
+// endInstall raises the stamp, because a transferred copy can become a member without any log record. An image from before
+// the transfer would otherwise stay unmarked, and be a witness with an empty copy.
+func (s *storage) endInstall(id protocol.CopyID, applied protocol.Position) {
+	if applied.SeqNo > 0 {
+		s.log.AdvancePosition()
+	}
+	hostClient{s.inbox}.EndInstall(id, applied)
+}
+
 func (s *storage) getSavedIncarnation() uint64 {
 	if saved := s.savedStates.saved.Load(); saved != nil {
 		return saved.Nodes[s.directory.identity.NodeID].GetIncarnation()

@@ -91,7 +91,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
-		BeginInstall: host.BeginInstall, EndInstall: host.EndInstall, IsUrgent: s.isRebuildUrgent,
+		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent,
 	})
 	return s, recovered, nil
 }

@@ -1,6 +1,10 @@
 package wal
 
-import "math"
+import (
+	"math"
+
+	"syncset/internal/channels"
+)
 
 // A position orders the durable states of one log. It has a segment's sequence number in its high 32 bits, and an offset in the low ones.
 
@@ -8,6 +12,14 @@ import "math"
 // at least that. It never blocks.
 func (l *Log) GetSyncedPosition() uint64 {
 	return l.syncedPosition.Load()
+}
+
+// AdvancePosition soon raises the synced position, for data that the node has stored outside the log. It never blocks.
+func (l *Log) AdvancePosition() {
+	l.mutex.Lock()
+	l.bufferRecord(recordHeader{kind: kindDrop, copyID: paddingCopyID}, nil)
+	l.mutex.Unlock()
+	channels.SendSignal(l.writerWakeup)
 }
 
 func buildPosition(sequenceNumber, offset uint64) uint64 {

@@ -39,6 +39,23 @@ func TestRecoveredPositionSeparatesAPowerLossFromAnOldImage(t *testing.T) {
 	}
 }
 
+func TestAdvancedPositionIsDurableAndChangesNoCopy(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	f := openFixture(t, newTestOptions(fileSystem), nil)
+	entries := f.appendEntries(1, 1, 1, 3)
+	f.syncLog()
+	previous := f.GetSyncedPosition()
+	f.AdvancePosition()
+	f.syncLog()
+	if position, isKnown := recoverPosition(t, cloneSyncedFiles(fileSystem)); !isKnown || position <= previous || position != f.GetSyncedPosition() {
+		t.Errorf("position=%x isKnown=%t, expected %x, which must exceed %x", position, isKnown, f.GetSyncedPosition(), previous)
+	}
+	reopened := openFixture(t, newTestOptions(cloneSyncedFiles(fileSystem)), nil)
+	if reopened.requireRecovered(1, entries, false); len(reopened.recovered) != 1 {
+		t.Errorf("recovered=%v, expected only copy 1", reopened.recovered)
+	}
+}
+
 func TestLogWithoutItsNewestSegmentHasNoPosition(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	f := openFixture(t, newTestOptions(fileSystem), nil)

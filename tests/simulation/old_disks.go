@@ -56,7 +56,11 @@ func (p *nodeProcess) getCurrentStamp() *protocol.DiskStamp {
 	return nil
 }
 
+// addStamp leaves out the stamp of a session that only resumes, because a real one does not register again.
 func (p *nodeProcess) addStamp(registration *protocol.Node) *protocol.Node {
+	if p.state != nil && p.state.Nodes[registration.Id].GetRegistrationId() == registration.RegistrationId {
+		return registration
+	}
 	if registration.Stamp = p.disk.getStamp(); registration.Stamp.Incarnation == p.client.startIncarnation {
 		registration.Stamp = p.disk.startStamp
 	}
@@ -103,7 +107,12 @@ func (w *world) runSeveralOldDisks() {
 		images[n] = n.disk.cloneDurableState()
 	}
 	w.runUntil(serviceTimeout, func() string { return w.probeShards(w.nodes) })
-	w.runFor(detectionBound)
+	// The image of a new member falls behind only when its copy arrives.
+	for hasChanged := true; hasChanged; {
+		previous := w.checker.state
+		w.runFor(detectionBound)
+		hasChanged = w.hasShard(func(shard *protocol.Shard) bool { return shard != previous.GetShard(shard.Id) })
+	}
 
 	w.writeTrace("FAULT %d nodes get old disks", len(oldNodes))
 	w.countEvent("several old disks")
