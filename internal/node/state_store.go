@@ -91,6 +91,9 @@ func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 	if err := s.writeWithReserve(func() error { return s.directory.raiseFormatVersion(state.RequiredVersion) }); err != nil {
 		return err
 	}
+	if s.directory.hasLogOfFormat(versionLazyMarker) {
+		s.log.EnableLazyMarker()
+	}
 	if err := s.recordLogRange(); err != nil {
 		return err
 	}

@@ -30,6 +30,9 @@ const (
 	versionSyncMarker = cluster.Version4
 )
 
+// versionLazyMarker is the format version from which the log may report a batch before its sync marker is durable.
+const versionLazyMarker = cluster.Version5
+
 // storage is the role of a node with a data directory. It implements dataplane.Storage.
 type storage struct {
 	environment
@@ -153,7 +156,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.hasLogOfFormat(versionLogRange), ExpectsSyncMarker: s.directory.hasLogOfFormat(versionSyncMarker),
-		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
+		HasLazyMarker: s.directory.hasLogOfFormat(versionLazyMarker), IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
 		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush, SavePosition: s.loadStartStamp,
 	}, flushed)
 	if err != nil {
