@@ -57,6 +57,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 ## Storage
 
 - [The write-ahead log](log-design.md)
+- [A log that proves its own last batch](one-sync.md)
 - [Lost log segments, and erasure on every node](log-loss-and-erasure.md)
 - [Partitions: the storage engine, expiry by file and stored filters](partitions.md)
 - [The storage engine of `c95852f`](engine.md)
