@@ -239,6 +239,7 @@ func (p *nodeProcess) finishInstall(copyID protocol.CopyID, installed engineStat
 	stored.engine, stored.flushed = installed, installed
 	if installed.applied.SeqNo != 0 {
 		p.world.countEvent("snapshot installed")
+		p.disk.initialPosition++
 	}
 	p.handleInput(func() { p.plane.Copies.EndInstall(copyID, installed.applied) })
 }

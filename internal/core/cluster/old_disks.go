@@ -109,7 +109,9 @@ func (s *State) listVerifiedIncarnations(node protocol.NodeID) (incarnations []u
 		if !slices.Contains(incarnations, verified) {
 			incarnations = append(incarnations, verified)
 		}
-		if len(shard.InSync) == 1 {
+		// A recovery verifies a primary under an incarnation that its node has yet to save, and it may since have become the sole member.
+		isVerifiedByRecovery := s.GetRecoveryID() != 0 && shard.PrimaryTerm == s.GetRecoveryID()+1 && verified > s.GetRecoveryID()
+		if len(shard.InSync) == 1 && !isVerifiedByRecovery {
 			lastSoleVerified = max(lastSoleVerified, verified)
 		}
 	}

@@ -134,6 +134,18 @@ func TestRecoveryReportsAShardWithOnlyMarkedCopies(t *testing.T) {
 	}
 }
 
+func TestRecoveredPrimaryThatBecomesTheSoleMemberIsNotMarked(t *testing.T) {
+	f := newFixture(t, 1)
+	stamp := &protocol.DiskStamp{Incarnation: f.state.Nodes[1].Incarnation}
+	reports := buildReports(f.state)
+	reports[3].Copies = nil
+	snapshot := cluster.RecoverState(f.state, reports, 0).State.BuildSnapshot()
+	shard := snapshot.Shards[0]
+	shard.InSync, shard.MinInSyncCopies, shard.TargetCopyCount = shard.InSync[:1], 1, 1
+	f.replaceState(cluster.BuildState(snapshot))
+	f.expectMark(1, stamp, false)
+}
+
 func TestOnlyControllerSnapshotsHaveStamps(t *testing.T) {
 	f := newFixture(t, 2)
 	stamp := f.recordStamp(1, 100)
