@@ -70,6 +70,29 @@ In the same runs, 500 connections of `depot-batches` saturated three nodes with 
 
 **That is the trade-off:** saturating batches get the capacity, and single requests then take about `--max-queue-delay`. The first of these runs had 3% of steal time, and 40 failed attempts of batches.
 
+**The slower outages** began with 0.7 to 0.9 s in which almost nothing completed. In three more runs, of `4f4849fb`, the p99 of all requests in the second of the loss was 909, 252 and 259 ms.
+Only the slow run's logs lack the early election, "because a majority does not hear the leader". So the cause is probably in the control plane, but it was not found. That run was slow before the loss too, and had not drained 3 s after it.
+
+### A hot shard
+
+Three nodes share 12 cores and have 24 shards. 6,000 connections of `hot-key` saturate one shard, beside 1,000 requests per second of `main`, whose median is 3 ms without them. These are three alternating runs.
+
+| | `56d80d08` | `4f4849fb` |
+|---|---|---|
+| Median of `main`, ms | 36, 39, 35 | 7.9, 7.8, 8.1 |
+| Its p99, ms | 69, 71, 71 | 81, 84, 141 |
+| Thousands of requests per second on the hot shard | 165, 160, 175 | **87, 85, 113** |
+
+**The target of twice the p99 is not shown, and the median misses it.** The p99 here is that of the hot shard's queue, because one in 24 requests of `main` is for that shard. `syncset scenario hot-shard` has the same flaw; use another `--index`.
+The isolation costs the hot shard up to half of its throughput while other shards have traffic.
+
+**Wrong guess:** that the scheduler alone would isolate it. On a node that is short of CPU time, the hot shard's clients wait for their parsing permits, in front of all others. So a hot shard gets hardly any credit while that queue exists.
+That change was not measured by itself on an idle machine.
+
+### Twice the capacity
+
+`overload` on three cores of a busy machine served 0.81 of the capacity, against 0.72 before, in one run each. The target of 0.9 was not tested on an idle machine. With short client timeouts [it still collapses](bug-short-timeouts-collapse-goodput.md).
+
 ## The write buffer's index
 
 The index of a large write buffer is now 64 tables, as in `79917b8`. With 700,000 keys on a busy machine, the longest `Put` fell from 20, 36 and 24 ms to 7, 12 and 9 ms, at the same mean of about 0.5 µs.
