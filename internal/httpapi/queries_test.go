@@ -81,3 +81,35 @@ func TestScrollByFieldsReturnsEveryMatchOnceInOrder(t *testing.T) {
 		t.Errorf("the scroll returned %v, expected %v", actual, expected)
 	}
 }
+
+func TestMappingUpdateKeepsFieldsQueryable(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", `{"mappings":{"properties":{"stop":{"properties":{"time":{"type":"date","format":"bogus"}}},
+		"depot":{"type":"text","fields":{"raw":{"type":"keyword","ignore_above":3},"short":{"type":"keyword","ignore_above":3}}},"site":{"type":"alias","path":"depot.raw"}}}}`)
+	client.RequireStatus(201, "PUT /scans/_doc/1?routing=P1", `{"depot":"Bergen","stop":{"time":"2026"}}`)
+	for _, fields := range []string{`{"site":{"type":"alias","path":"missing"}}`, `{"site":{"type":"alias","path":"site"}}`, `{"stop":{"enabled":false}}`} {
+		client.RequireStatus(400, "PUT /scans/_mapping", `{"properties":`+fields+`}`)
+	}
+	client.RequireStatus(200, "PUT /scans/_mapping", `{"properties":{"stop":{"properties":{"time":{"type":"date","format":"yyyy"}}},
+		"depot":{"type":"text","fields":{"raw":{"type":"keyword"}}}}}`)
+	response := client.RequireStatus(200, "POST /scans/_search", `{"query":{"term":{"_routing":"P1"}},"sort":["site","depot.short","stop.time"]}`)
+	requireField(t, response, "hits.hits.0.sort", `["Bergen",null,1767225600000]`)
+}
+
+func TestPlanDoesNotGrowWithTheRoutingValues(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", `{"mappings":`+numberMapping+`}`)
+	client.RequireStatus(201, "PUT /scans/_doc/1?routing=4000", `{"number":7}`)
+	var numbers []string
+	for number := range 5000 {
+		numbers = append(numbers, fmt.Sprint(number))
+	}
+	list := "[" + strings.Join(numbers, ",") + "]"
+	count := func(status int, numberClause string) apitest.Response {
+		return client.RequireStatus(status, "POST /scans/_count", `{"query":{"bool":{"filter":[{"terms":{"_routing":`+list+`}},`+numberClause+`]}}}`)
+	}
+	requireField(t, count(200, `{"term":{"number":7}}`), "count", "1")
+	if response := count(400, `{"terms":{"number":`+list+`}}`); !strings.Contains(response.Body, "fewer routing values") {
+		t.Errorf("the response is %s, expected advice to use fewer routing values", response.Body)
+	}
+}

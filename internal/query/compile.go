@@ -132,6 +132,22 @@ func ListRequiredValues(filter *plan.Filter, fieldIndex uint32) (values []string
 	return values
 }
 
+// AssumeListedRouting removes the conditions that hold for every document with one of the values of ListRoutings.
+// A plan that is sent once for each of those values would otherwise make the query's cost quadratic in their number.
+func (q *Query) AssumeListedRouting() {
+	var removeConditions func(filter *plan.Filter)
+	removeConditions = func(filter *plan.Filter) {
+		condition := filter.GetCondition()
+		if condition != nil && q.fields[condition.Field].Type == plan.FieldType_FIELD_TYPE_ROUTING && listSingleValues(condition.Ranges) != nil {
+			filter.Condition = nil
+		}
+		for _, clause := range filter.GetMust() {
+			removeConditions(clause)
+		}
+	}
+	removeConditions(q.Plan.Filter)
+}
+
 // listSingleValues returns nil unless each range has one value.
 func listSingleValues(ranges []*plan.Range) []string {
 	values := make([]string, 0, len(ranges))

@@ -19,8 +19,12 @@ import (
 	"syncset/internal/query/mapping"
 )
 
-// maxQueryReadCount bounds the product of routing values and indices of a fieldQuery.
-const maxQueryReadCount = 10_000
+const (
+	// maxQueryReadCount bounds the product of routing values and indices of a fieldQuery.
+	maxQueryReadCount = 10_000
+	// maxSentPlansSize bounds the bytes of the plans in all of its reads, each of which a primary decodes.
+	maxSentPlansSize = 32 << 20
+)
 
 // fieldQuery is the state of a search that needs package query: any but a conjunction of routing values and ids, in id order.
 type fieldQuery struct {
@@ -96,7 +100,7 @@ func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices
 		return rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads for a search by fields", routingCount, len(indices), maxQueryReadCount)
 	}
 	q.compiled, q.plans = nil, map[*protocol.Index]*protocol.QueryPlan{}
-	plansByMappings := map[string]*protocol.QueryPlan{}
+	plansByMappings, sentSize := map[string]*protocol.QueryPlan{}, 0
 	for _, index := range indices {
 		mappings := jsonvalue.View(index.Settings.Mappings).Raw
 		if plansByMappings[mappings] == nil {
@@ -110,6 +114,10 @@ func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices
 			plansByMappings[mappings] = &protocol.QueryPlan{Encoded: encoded}
 		}
 		q.plans[index] = plansByMappings[mappings]
+		if sentSize += routingCount * len(q.plans[index].Encoded); sentSize > maxSentPlansSize {
+			return rest.NewArgumentError("the query is sent once for each of its %d routing values and each index, which exceeds the limit of %d bytes; "+
+				"use fewer routing values or fewer terms", routingCount, maxSentPlansSize)
+		}
 	}
 	return nil
 }
@@ -121,6 +129,7 @@ func (q *fieldQuery) compilePlan(index *protocol.Index) (encoded []byte, err err
 	} else if err != nil {
 		return nil, convertQueryError(err)
 	}
+	compiled.AssumeListedRouting()
 	if q.afterKey != nil {
 		compiled.Plan.AfterKey = q.afterKey
 	}

@@ -28,7 +28,7 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 		if body.Get("_meta").Exists() {
 			mappings, _ = document.Merge(mappings, []byte(`{"_meta":null}`))
 		}
-		mappings, _ = document.Merge(mappings, call.Body)
+		mappings = mapping.Update(mappings, call.Body)
 		definition := catalog.Definition{Settings: catalog.FormatIndexSettings(index.Settings), Mappings: mappings}
 		settings, err := definition.Resolve(h.catalog.GetState())
 		if err == nil && settings.IsRoutingRequired != index.Settings.IsRoutingRequired {

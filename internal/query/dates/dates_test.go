@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"syncset/internal/query/mapping"
 	"syncset/internal/query/plan"
 	"syncset/internal/testutil"
 )
@@ -18,7 +17,7 @@ func parseISO(t *testing.T, text string) int64 {
 }
 
 func TestEvaluateMath(t *testing.T) {
-	const defaultFormat, oslo = mapping.DefaultDateFormat, "Europe/Oslo"
+	const defaultFormat, oslo = DefaultFormat, "Europe/Oslo"
 	now := parseISO(t, "2026-01-31T14:15:16Z")
 	for _, test := range []struct {
 		format, zone, expression string

@@ -11,6 +11,9 @@ const (
 	maxDateLength   = 256
 )
 
+// DefaultFormat is the format of a date field that declares none.
+const DefaultFormat = "strict_date_optional_time||epoch_millis"
+
 // Format is a list of alternative date formats. The first one prints.
 type Format struct {
 	text         string

@@ -59,7 +59,7 @@ func Resolve(mappings *mapping.Mappings, name string) (Field, error) {
 	}
 	definition := &plan.Field{Type: fieldType, Path: mapped.SourcePath, IsStrict: parameters["coerce"].String() == "false"}
 	if fieldType == plan.FieldType_FIELD_TYPE_DATE {
-		definition.DateFormat = cmp.Or(parameters["format"].Str, mapping.DefaultDateFormat)
+		definition.DateFormat = cmp.Or(parameters["format"].Str, dates.DefaultFormat)
 	}
 	if definition.ScalingFactor = parameters["scaling_factor"].Float(); fieldType == plan.FieldType_FIELD_TYPE_SCALED_FLOAT && !(definition.ScalingFactor > 0) {
 		return Field{}, fmt.Errorf("field [%s] has the type [scaled_float], but no positive [scaling_factor]", name)

@@ -23,7 +23,7 @@ type Field struct {
 // FindField returns the field with a dotted name, or why its values cannot be read from one path of a document.
 func (m *Mappings) FindField(name string) (Field, error) {
 	field := m.findNode(name)
-	if field != nil && field.fieldType == "alias" {
+	if field != nil && field.fieldType == typeAlias {
 		field = m.findNode(gjson.Get(field.definition, "path").Str)
 	}
 	if field == nil {

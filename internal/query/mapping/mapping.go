@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"syncset/internal/query/dates"
 )
 
 // maxPathDepth bounds the dotted levels of a field's name.
@@ -18,6 +20,8 @@ const (
 	typeObject = "object"
 	typeNested = "nested"
 )
+
+const typeAlias = "alias"
 
 // knownTypes are the field types of OpenSearch 3.5, with the plugins of its standard distribution.
 var knownTypes = strings.Fields(`alias binary boolean byte completion constant_keyword date date_nanos date_range derived double
@@ -145,11 +149,27 @@ func areTypesCompatible(left, right *node) bool {
 
 // fixedParameters have their defaults. They determine the values of a field, so they cannot change.
 var fixedParameters = [][2]string{
-	{"format", DefaultDateFormat}, {"null_value", ""}, {"normalizer", ""}, {"scaling_factor", ""},
+	{"format", dates.DefaultFormat}, {"null_value", ""}, {"normalizer", ""}, {"scaling_factor", ""}, {"enabled", "true"},
 }
 
-// DefaultDateFormat is the format of a date field that declares none.
-const DefaultDateFormat = "strict_date_optional_time||epoch_millis"
+func isSupportedFormat(text string) bool {
+	_, err := dates.ParseFormat(text)
+	return err == nil
+}
+
+// checkAliases returns an error if the path of an alias in update is no concrete field of update or of m.
+func (m *Mappings) checkAliases(update *Mappings) error {
+	for _, alias := range update.ordered {
+		if alias.fieldType != typeAlias {
+			continue
+		}
+		path := gjson.Get(alias.definition, "path").Str
+		if target := cmp.Or(update.findNode(path), m.findNode(path)); target == nil || target.fieldType == typeAlias || isContainer(target.fieldType) {
+			return fmt.Errorf("alias [%.200s] has the path [%.200s], expected a mapped field that is neither an alias nor an object", alias.getPath(), path)
+		}
+	}
+	return nil
+}
 
 // CheckUpdate returns an error if update changes the type of a field of m, or a parameter that determines its values.
 // A field that an earlier release stored without a known type can get any.
@@ -170,10 +190,12 @@ func (m *Mappings) CheckUpdate(update *Mappings) error {
 		for _, parameter := range fixedParameters {
 			name, defaultValue := parameter[0], parameter[1]
 			before, after := cmp.Or(gjson.Get(stored.definition, name).String(), defaultValue), cmp.Or(gjson.Get(updated.definition, name).String(), defaultValue)
-			if before != after {
+			// An object that omits enabled keeps it. A format that no query can use has determined no value yet.
+			isKept := name == "enabled" && !gjson.Get(updated.definition, name).Exists()
+			if before != after && !isKept && (name != "format" || isSupportedFormat(before)) {
 				return fmt.Errorf("parameter [%s] of field [%s] cannot change from [%s] to [%s]", name, updated.getPath(), before, after)
 			}
 		}
 	}
-	return nil
+	return m.checkAliases(update)
 }
