@@ -11,7 +11,7 @@ It used real processes on eight cores of a busy machine, with three nodes, one c
 | `import` left out a key's last change, and exited with 0 | A line of `syncset changes` counted as superseded by any tombstone or higher version. But versions start again after a purge, an expiry or `version_type=force`, and the check of their order saw only one input | Such a line is superseded only by a later line of the same input, or by a stored timestamp | `TestLastChangeOfAKeyIsNeverSupersededSilently` |
 | An import overwrote and deleted acknowledged documents on a 0.4.0 primary, and exited with 0 | Two of two documents with timestamps, and none once the nodes were upgraded | Before `finalize-upgrade` a merged document is sent as a create. A merged deletion with a timestamp is refused while a node of the shard runs 0.4.0 | `TestImportThroughAnUpgradedGatewayKeepsTheWritesOfAPreviousPrimary` |
 | A user with the role `create` got exit status 0 for a conflicting salvaged line | A line of version 1 without an origin counted as kept | It is rejected | `TestRoleCreateImportsOnlyNewDocuments` |
-| [Separately salvaged copies bring back a purged deletion](bug-separate-salvage-revives-purged-deletion.md) | Repeated, and absent with one `salvage` command | Open | Its script |
+| [Separately salvaged copies bring back a purged deletion](bug-separate-salvage-revives-purged-deletion.md) | Repeated, and absent with one `salvage` command | Fixed later | `TestSeparateFilesNeverReviveAPurgedDeletionSilently` |
 
 The first fix of the history only raised the limit. Its test then showed that the first half of a batch that spans two generations was still forgotten, because its sender counted as active.
 A fixed larger limit was rejected, since many gateways that each write rarely would fill it on every shard. The fix adds one comparison per applied batch, and was not timed.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -68,7 +69,9 @@ func newImportCommand() *cobra.Command {
 					fmt.Fprintf(command.OutOrStdout(), "%d existing documents kept\n", result.Kept)
 				}
 			}
-			if err != nil {
+			if errors.Is(err, transfer.ErrPurgedDeletions) {
+				return err
+			} else if err != nil {
 				return fmt.Errorf("the import is incomplete, and safe to repeat: %w", err)
 			}
 			if result.Rejected > 0 {

@@ -17,20 +17,22 @@ var mergeViolationPattern = regexp.MustCompile(`merge violated.*`)
 
 // mergeMutations are detected by the model test of package recordmerge.
 var mergeMutations = map[string]patch{
-	"order records by seq_no alone":         {mergeOriginSource, " && o.seqNo <= lineage.Compare(o.history, other.history).CommonSeqNo", ""},
-	"let an unknown origin precede any":     {mergeOriginSource, "return o.seqNo != 0 && ", "return "},
-	"let the higher version win a conflict": {mergeDecisionSource, "case stored.isAtOrBefore(offered),", "case write.Version > current.Version, stored.isAtOrBefore(offered),"},
-	"store no origin":                       {mergeDecisionSource, "entry.Origin = write.Origin", ""},
-	"list an older salvaged record":         {mergeDecisionSource, ", offered.isAtOrBefore(storedOrigin):", ":"},
-	"ignore removals after the fork":        {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case true:"},
-	"store a record that the shard removed": {mergeDecisionSource, "case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:", "case false:"},
-	"offer uncommitted entries":             {mergeSelectionSource, "return r.SeqNo <= s.copies[copyIndex].CommittedSeqNo && ", "return "},
-	"let an uncommitted entry hide others":  {mergeSelectionSource, "if c.isCommitted && !other.isCommitted {", "if false {"},
-	"select the highest seq_no of all":      {mergeSelectionSource, " && s.isInLog(c.Record, other.CopyIndex) ||", " ||"},
-	"take equal writes for one":             {mergeSelectionSource, "(conflictSeqNo == 0 || conflictSeqNo > c.SeqNo)", "(conflictSeqNo == 0 || true)"},
-	"omit entries after a loss of data":     {mergeSelectionSource, "other.LastLossTerm == own.LastLossTerm && other.LastLossTerm <= r.Term && ", ""},
-	"take an unreadable record for removed": {mergeSelectionSource, "other.HasAllRecords && ", ""},
-	"offer what a later copy has removed":   {mergeSelectionSource, " && !s.isRemoved(c.Record, records)", ""},
+	"order records by seq_no alone":          {mergeOriginSource, " && o.seqNo <= lineage.Compare(o.history, other.history).CommonSeqNo", ""},
+	"let an unknown origin precede any":      {mergeOriginSource, "return o.seqNo != 0 && ", "return "},
+	"let the higher version win a conflict":  {mergeDecisionSource, "case stored.isAtOrBefore(offered),", "case write.Version > current.Version, stored.isAtOrBefore(offered),"},
+	"store no origin":                        {mergeDecisionSource, "entry.Origin = write.Origin", ""},
+	"list an older salvaged record":          {mergeDecisionSource, ", offered.isAtOrBefore(storedOrigin):", ":"},
+	"ignore removals after the fork":         {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case true:"},
+	"store a record that the shard removed":  {mergeDecisionSource, "case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:", "case false:"},
+	"store what a merged copy has purged":    {mergeDecisionSource, " && isOutdatedByMergedCopy(offered, target):", " && false:"},
+	"report no purge of a continued history": {"recordmerge/purges.go", "check.purgeHorizon > commonSeqNo ||", "false ||"},
+	"offer uncommitted entries":              {mergeSelectionSource, "return r.SeqNo <= s.copies[copyIndex].CommittedSeqNo && ", "return "},
+	"let an uncommitted entry hide others":   {mergeSelectionSource, "if c.isCommitted && !other.isCommitted {", "if false {"},
+	"select the highest seq_no of all":       {mergeSelectionSource, " && s.isInLog(c.Record, other.CopyIndex) ||", " ||"},
+	"take equal writes for one":              {mergeSelectionSource, "(conflictSeqNo == 0 || conflictSeqNo > c.SeqNo)", "(conflictSeqNo == 0 || true)"},
+	"omit entries after a loss of data":      {mergeSelectionSource, "other.LastLossTerm == own.LastLossTerm && other.LastLossTerm <= r.Term && ", ""},
+	"take an unreadable record for removed":  {mergeSelectionSource, "other.HasAllRecords && ", ""},
+	"offer what a later copy has removed":    {mergeSelectionSource, " && !s.isRemoved(c.Record, records)", ""},
 }
 
 func TestMergeMutationsAreDetected(t *testing.T) {

@@ -1,13 +1,17 @@
 package operations
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
@@ -121,4 +125,41 @@ func TestCopyThatARecoveryLackedIsImportedWithoutConflicts(t *testing.T) {
 		t.Fatalf("import printed %q and returned %v, expected 2 imported lines", output, err)
 	}
 	f.requireSources(map[string]string{"updated": `{"state":"later"}`, "deleted": ""})
+}
+
+// The later copy has purged the tombstone of a document that the earlier one still has.
+func TestSeparateFilesNeverReviveAPurgedDeletionSilently(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--tombstone-retention=1s"}}, 1, 0)
+	node := f.GetNodes()[0]
+	salvageNode := func() string {
+		f.RequireNoError(node.Stop())
+		path := f.salvageNodes(node)
+		f.RequireNoError(node.Start())
+		f.RequireGreen()
+		return path
+	}
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/deleted?version_type=external&version=5", "{}")
+	outdated := salvageNode()
+	f.writeWhenAvailable(http.MethodDelete, "deleted", "")
+	var latest string
+	testcluster.WaitUntil(t, func(context.Context) error {
+		time.Sleep(2 * time.Second)                                               // The purge needs a running node.
+		f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // The log has the deletion too.
+		latest = salvageNode()
+		if lines, err := os.ReadFile(latest); err != nil || bytes.Contains(lines, []byte(`"deleted"`)) {
+			return errors.Join(errors.New("the tombstone is not purged yet"), err)
+		}
+		return nil
+	})
+	f.RequireIndex("latest-first", 1, 0)
+	f.requireSuccess("import", "--index", "latest-first", latest)
+	salvageNode() // The shard remembers the merged copy through a flush and a restart.
+	_, err := f.runOnNode("import", "--index", "latest-first", outdated)
+	requireErrorContains(t, err, `id "deleted" was deleted`, "rejected lines: 1;")
+	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/latest-first/_doc/deleted", "")
+
+	f.RequireIndex("outdated-first", 1, 0)
+	f.requireSuccess("import", "--index", "outdated-first", outdated)
+	_, err = f.runOnNode("import", "--index", "outdated-first", latest)
+	requireErrorContains(t, err, "deleted documents may remain in the index")
 }

@@ -32,11 +32,14 @@ const (
 // target summarizes that shard's whole log.
 func Decide(write *protocol.Write, current *protocol.Document, target *partition.Summary) Decision {
 	offered, targetHistory := decodeOrigin(write.Origin), target.GetLineage()
+	if offered.seqNo == purgeCheckSeqNo {
+		return decidePurgeCheck(offered, target)
+	}
 	if !current.IsStored() {
-		return decideForMissingKey(write, offered, lineage.Compare(offered.history, targetHistory).CommonSeqNo, target.RemovedSeqNo)
+		return decideForMissingKey(write, offered, lineage.Compare(offered.history, targetHistory).CommonSeqNo, target)
 	}
 	// A record that was merged earlier is both an entry of the target and a copy of the write that its origin names.
-	stored, storedOrigin := origin{current.SeqNo, targetHistory}, decodeOrigin(current.Origin)
+	stored, storedOrigin := origin{seqNo: current.SeqNo, history: targetHistory}, decodeOrigin(current.Origin)
 	switch {
 	case offered.isAtOrBefore(stored), offered.isAtOrBefore(storedOrigin):
 		return Superseded
@@ -47,13 +50,15 @@ func Decide(write *protocol.Write, current *protocol.Document, target *partition
 	}
 }
 
-// decideForMissingKey must allow for records that a purge or an expiry has removed, through removedSeqNo.
-func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo, removedSeqNo uint64) Decision {
-	switch {
+// decideForMissingKey must allow for records that a purge or an expiry has removed, from target or from a copy that was merged into it.
+func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo uint64, target *partition.Summary) Decision {
+	switch removedSeqNo := target.RemovedSeqNo; {
 	case write.Flags&protocol.FlagStoresMissing != 0:
 		return Apply
 	case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:
 		return Superseded
+	case write.Action != protocol.ActionDelete && isOutdatedByMergedCopy(offered, target):
+		return Conflict
 	case removedSeqNo <= commonSeqNo:
 		return Apply
 	default:

@@ -348,6 +348,50 @@ func TestModelOffersOnlyTheStateOfTheLatestCopy(t *testing.T) {
 	})
 }
 
+// The shard continues any prefix of one history, and gets the separate files of an outdated and of the latest copy in either order.
+func TestModelReportsEveryDocumentWhosePurgedDeletionItLacks(t *testing.T) {
+	var reportCount, revivedCount int
+	runSeeds(t, func(m *model) {
+		source := m.primaries[0]
+		purgeTombstones := func(c *modelCopy) {
+			c.appendEntry(c.getLastTerm(), protocol.Entry{Operation: protocol.OperationPurge, Version: uint64(len(c.entries))}, 0)
+		}
+		m.stopCopy(source)
+		for range modelStepCount / 3 {
+			[]func(*modelCopy){func(c *modelCopy) { m.writeAsClient(c) }, purgeTombstones, m.failOver, m.stopCopy}[max(0, m.random.IntN(8)-4)](source)
+		}
+		m.forkHistory(source, false)
+		target, outdated := m.primaries[1], m.stoppedCopies[m.random.IntN(len(m.stoppedCopies))]
+		files, isReported := [][]offeredLine{m.salvageCopies([]modelCopy{*source}, false), m.salvageCopies([]modelCopy{outdated}, false)}, false
+		if len(files[0]) == 0 {
+			return // Without a line, nothing names the purges.
+		}
+		for _, index := range m.random.Perm(len(files)) {
+			if m.importFile(target, files[index]); index == 0 {
+				check, summary := protocol.Write{}, target.summarizeEntries(len(target.entries))
+				check.SetMerge(1, NewPurgeCheck(files[0][0].write.Origin))
+				isReported = Decide(&check, &protocol.Document{}, &summary) == Superseded
+			}
+		}
+		if summary := source.summarizeEntries(len(source.entries)); isReported && summary.PurgeHorizon == 0 {
+			m.Fatalf("merge violated: purged deletions are reported for a copy that has purged nothing")
+		} else if isReported {
+			reportCount++
+		}
+		for keyIndex := range modelKeyCount {
+			key := getModelKey(keyIndex)
+			if target.getRecord(key, len(target.entries)).IsLive && !source.getRecord(key, len(source.entries)).IsLive {
+				if revivedCount++; !isReported {
+					m.Fatalf("merge violated: key %d is live although the latest copy has deleted it, and nothing is reported", keyIndex)
+				}
+			}
+		}
+	})
+	if revivedCount == 0 || reportCount > modelSeedCount/2 {
+		t.Errorf("revivedCount=%d and reportCount=%d, expected some revived documents, and no report in most seeds", revivedCount, reportCount)
+	}
+}
+
 func TestLargestOriginFitsAndSurvivesItsText(t *testing.T) {
 	var history lineage.Lineage
 	for number := range uint64(2 * maxOriginTermCount) {
@@ -355,7 +399,7 @@ func TestLargestOriginFitsAndSurvivesItsText(t *testing.T) {
 		noop.Position = protocol.Position{Term: 1<<63 + number, SeqNo: 1<<63 + number}
 		history = history.AppendEntries([]protocol.Entry{noop})
 	}
-	encoded := NewOrigin(history, 1<<63)
+	encoded := origin{1 << 63, history, 1 << 63, 1 << 31}.encodeOrigin()
 	text := string(AppendOriginText(nil, encoded))
 	if parsed, err := ParseOriginText(text); err != nil || parsed != encoded || len(encoded) > protocol.MaxOriginSize {
 		t.Errorf("err=%v for an origin of %d bytes, expected the same origin and at most %d bytes", err, len(encoded), protocol.MaxOriginSize)

@@ -16,12 +16,18 @@ const maxOriginTermCount = 16
 type origin struct {
 	seqNo   uint64
 	history lineage.Lineage
+	// purgeHorizon is that of the salvaged copy, and exportID identifies the set of copies that were salvaged with it.
+	purgeHorizon, exportID uint64
 }
 
 // NewOrigin returns the origin of the record at seqNo in a copy whose committed entries have history.
 func NewOrigin(history lineage.Lineage, seqNo uint64) protocol.Origin {
-	history.Terms = history.Terms[max(0, len(history.Terms)-maxOriginTermCount):]
-	encoded, _ := history.AppendBinary(protocol.AppendUvarints(nil, seqNo))
+	return origin{seqNo: seqNo, history: history}.encodeOrigin()
+}
+
+func (o origin) encodeOrigin() protocol.Origin {
+	o.history.Terms = o.history.Terms[max(0, len(o.history.Terms)-maxOriginTermCount):]
+	encoded, _ := o.history.AppendBinary(protocol.AppendUvarints(nil, o.seqNo, o.purgeHorizon, o.exportID))
 	return protocol.Origin(encoded)
 }
 
@@ -31,7 +37,7 @@ func decodeOrigin(encoded protocol.Origin) (decoded origin) {
 		return origin{}
 	}
 	input := protocol.Decoder{Remaining: []byte(encoded)}
-	decoded.seqNo = input.ReadUvarint()
+	decoded.seqNo, decoded.purgeHorizon, decoded.exportID = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
 	if decoded.seqNo == 0 || decoded.history.UnmarshalBinary(input.Remaining) != nil {
 		return origin{}
 	}

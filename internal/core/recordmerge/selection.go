@@ -3,6 +3,7 @@ package recordmerge
 import (
 	"bytes"
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"syncset/internal/core/lineage"
@@ -44,12 +45,15 @@ type Selector struct {
 	copies []Copy
 	// comparisons has the comparison of each pair of copies.
 	comparisons [][]lineage.Comparison
+	exportID    uint32
 }
 
 // NewSelector keeps copies, which Record.CopyIndex refers to.
 func NewSelector(copies []Copy) *Selector {
 	s := &Selector{copies: copies, comparisons: make([][]lineage.Comparison, len(copies))}
 	for i := range copies {
+		encoded, _ := copies[i].History.AppendBinary(nil)
+		s.exportID += crc32.ChecksumIEEE(encoded)
 		for j := range copies {
 			s.comparisons[i] = append(s.comparisons[i], lineage.Compare(copies[i].History, copies[j].History))
 		}
@@ -80,7 +84,8 @@ func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
 		if !c.isCommitted && (s.copies[c.CopyIndex].IsQuarantined || !s.isReplaced(c.Record)) {
 			selected = append(selected, Selected{Record: c.Record})
 		} else if witness := &s.copies[c.witnessIndex]; c.isCommitted && !s.isRemoved(c.Record, records) {
-			selected = append(selected, Selected{c.Record, NewOrigin(witness.History.TruncateAfter(witness.CommittedSeqNo), c.SeqNo)})
+			offered := origin{c.SeqNo, witness.History.TruncateAfter(witness.CommittedSeqNo), witness.Summary.PurgeHorizon, uint64(s.exportID)}
+			selected = append(selected, Selected{c.Record, offered.encodeOrigin()})
 		}
 	}
 	return selected
@@ -135,7 +140,7 @@ func (s *Selector) isOverwritten(c, other candidate) bool {
 		return false
 	}
 	return c.SeqNo < other.SeqNo && s.isInLog(c.Record, other.CopyIndex) ||
-		c.isCommitted && origin{c.SeqNo, s.copies[c.witnessIndex].History}.isAtOrBefore(decodeOrigin(other.Origin))
+		c.isCommitted && origin{seqNo: c.SeqNo, history: s.copies[c.witnessIndex].History}.isAtOrBefore(decodeOrigin(other.Origin))
 }
 
 // isReplaced reports whether an ordinary promotion has committed a later term at or before r, which was therefore never acknowledged.

@@ -58,6 +58,7 @@ type Backend struct {
 type shard struct {
 	writeCount uint64
 	documents  map[protocol.Key]protocol.Document
+	summary    partition.Summary
 }
 
 // NewBackend returns a backend without indices.
@@ -290,7 +291,7 @@ func (s *shard) executeWrite(write *protocol.Write, configuration *protocol.Shar
 	current := s.documents[write.Key]
 	result, entry, writes := document.Evaluate(write, &current, nil)
 	if write.IsMerge() { // The shard's own lineage is unknown.
-		result, entry, writes = recordmerge.EvaluateWrite(write, &current, &partition.Summary{})
+		result, entry, writes = recordmerge.EvaluateWrite(write, &current, &partition.Summary{MergedOrigins: s.summary.MergedOrigins})
 	}
 	if writes {
 		entry.Position = protocol.Position{Term: configuration.PrimaryTerm, SeqNo: protocol.FirstWriteSeqNo + s.writeCount}
@@ -298,6 +299,7 @@ func (s *shard) executeWrite(write *protocol.Write, configuration *protocol.Shar
 		result.Position, result.CopyCount = entry.Position, uint8(len(configuration.InSync))
 		if s.writeCount++; entry.Operation.HasKey() {
 			s.documents[entry.Key] = entry.ToDocument()
+			s.summary.ApplyEntry(&entry)
 		}
 	}
 	return result

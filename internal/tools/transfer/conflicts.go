@@ -98,7 +98,7 @@ func (m *importer) classifySalvaged(r *record, stored gjson.Result) {
 	case r.isSuperseded:
 		m.incrementCounter(&m.result.Superseded)
 	case !isFound:
-		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted, or may have been deleted or have expired, since this copy diverged; %s", r.id, remedy))
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted, or may have been deleted or have expired, in the index or in a later copy that was imported; %s", r.id, remedy))
 	default:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q has a conflicting write with _version %d, which is kept; %s; "+
 			"if clients set the versions, repeat the import with --prefer-higher-version", r.id, stored.Get("_version").Uint(), remedy))

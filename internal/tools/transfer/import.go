@@ -62,6 +62,8 @@ type importer struct {
 	// changeOrder belongs to dispatchLines. mutex guards unappliedChanges.
 	changeOrder      changeOrder
 	unappliedChanges []unappliedChange
+	// purgeChecks belongs to dispatchLines. It has a record for each result of recordmerge.NewPurgeCheck.
+	purgeChecks []record
 	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
 	lacksWriteRole atomic.Bool
 	// restoredTermOnce guards the results of fetchRestoredTerm, which few imports need.
@@ -108,7 +110,10 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 		return m.result, err
 	}
 	m.classifyUnappliedChanges()
-	return m.result, readError
+	if readError != nil {
+		return m.result, readError
+	}
+	return m.result, m.sendPurgeChecks(ctx)
 }
 
 // dispatchLines assigns each id to one queue, so that lines with the same id are sent in order.
@@ -156,6 +161,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 			m.rejectLine(parsed.lineNumber, err)
 			continue
 		}
+		m.addPurgeCheck(parsed)
 		previous = parsed
 		queueIndex := int(xxh3.HashString(parsed.id) % uint64(len(queues)))
 		batches[queueIndex] = append(batches[queueIndex], parsed)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"syncset/internal/core/lineage"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/recordmerge"
 	"syncset/internal/httpapi"
@@ -188,5 +190,37 @@ func TestNoOptionChoosesBetweenTwoSalvagedLinesOfAKey(t *testing.T) {
 		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
 		assertImportWithOptions(t, server.URL, options, input, ImportResult{Imported: 1, Rejected: 1})
 		assertSource(t, server, "a", `{"n":1}`)
+	}
+}
+
+// formatCopy returns the file of a copy of one history. The copy ends at lastSeqNo, and has the documents ids from seq_no 2 on.
+func formatCopy(lastSeqNo, purgeHorizon uint64, ids ...string) string {
+	term := protocol.LineageElement{Position: protocol.Position{Term: 1, SeqNo: 1}, ID: protocol.TermID{1}}
+	selector := recordmerge.NewSelector([]recordmerge.Copy{{
+		History: lineage.New(term, protocol.Position{Term: 1, SeqNo: lastSeqNo}), CommittedSeqNo: lastSeqNo, Summary: partition.Summary{PurgeHorizon: purgeHorizon},
+	}})
+	var lines []byte
+	for index, id := range ids {
+		stored := protocol.Document{Position: protocol.Position{Term: 1, SeqNo: uint64(2 + index)}, Key: protocol.NewKey("", id), Version: 1, IsLive: true, Source: []byte("{}")}
+		lines = documents.AppendSalvagedLine(lines, &stored, selector.SelectRecords([]recordmerge.Record{{Document: stored}})[0].Offered)
+	}
+	return string(lines)
+}
+
+func TestPurgedDeletionIsReportedInEitherOrder(t *testing.T) {
+	outdated, latest := formatCopy(3, 0, "kept", "deleted"), formatCopy(9, 4, "kept")
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusOK, "PUT /scans", `{"settings": {"number_of_shards": 1}}`)
+	assertImportResult(t, server.URL, latest, ImportResult{Imported: 1})
+	assertImportResult(t, server.URL, outdated, ImportResult{Unchanged: 1, Rejected: 1})
+	assertImportResult(t, server.URL, latest, ImportResult{Unchanged: 1})
+	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/deleted", "")
+
+	server = apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusOK, "PUT /scans", `{"settings": {"number_of_shards": 1}}`)
+	assertImportResult(t, server.URL, outdated, ImportResult{Imported: 2})
+	result, err := Import(t.Context(), ImportOptions{Options: buildOptions(server.URL), Concurrency: 1}, strings.NewReader(latest))
+	if !errors.Is(err, ErrPurgedDeletions) || result != (ImportResult{Unchanged: 1}) {
+		t.Errorf("result is %+v and error is %v, expected an unchanged line and the purged deletions", result, err)
 	}
 }
