@@ -3,8 +3,9 @@ package recordmerge
 import (
 	"bytes"
 	"cmp"
-	"hash/crc32"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
@@ -53,7 +54,7 @@ func NewSelector(copies []Copy) *Selector {
 	s := &Selector{copies: copies, comparisons: make([][]lineage.Comparison, len(copies))}
 	for i := range copies {
 		encoded, _ := copies[i].History.AppendBinary(nil)
-		s.exportID += crc32.ChecksumIEEE(encoded)
+		s.exportID += uint32(xxh3.Hash(encoded))
 		for j := range copies {
 			s.comparisons[i] = append(s.comparisons[i], lineage.Compare(copies[i].History, copies[j].History))
 		}
