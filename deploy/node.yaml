@@ -12,6 +12,6 @@ http-advertise: https://node1.db.example.net:9200
 transport-listen: 0.0.0.0:9300
 transport-advertise: node1.db.example.net:9300
 tls-dir: /etc/syncset/tls
-# The default is half of the machine's memory. Set it if the node shares the machine.
+# The default follows the disk's size, up to half of the machine's memory. Set it if the node shares the machine.
 # memory-budget: 8GiB
 log-format: json

@@ -9,6 +9,15 @@
 | Routing filters get memory first, borrow from the write buffers, and load concurrently | Ported, with the problem in `status` and the alerts |
 | The garbage sampler is paced, and samples fewer keys of a small run | Ported, onto the sampler that also counts expired records |
 | A version keeps its tables' bounds in adjacent memory; closed views are pooled | Ported. The pool removes the invalidation of idle views |
-| The memory budget follows the machine; the retained log and the scrub follow the disk | Ported |
+| The retained log and the scrub follow the disk | Ported |
+| The memory budget is half of the machine | Changed; see below |
 | Resumable transfers, held runs and the adaptive transfer rate | Left to the work on rebuilds |
 | Progress of `verify` and `_forcemerge`, the ballast, a gateway's `GOGC`, and Reno in place of BBR | Not ported |
+
+## The default memory budget
+
+The first port took half of the machine's memory, as `79917b8` did. **That was wrong for a node with little data:** three scripts that flood a default node and watch its resident size failed,
+because the node now admitted requests for a budget of 62 GiB. Any user with several small nodes on one host would have seen the same.
+
+What needs memory is the data. By [the sizing arithmetic](full-nodes.md#the-basis-of-the-sizing-guide), a full disk of 11 TB needs a budget of 13.5 GiB, which is 1/760 of it.
+So the default is 1/512 of the disk, at least the earlier 1 GiB, and at most half of the memory. Nothing changes below 512 GiB.

@@ -37,7 +37,7 @@ func (m *machine) startEmbeddedGateways() (gateways []*node.Node, err error) {
 		var gateway *node.Node
 		gateway, err = node.StartGateway(node.Options{
 			Name: fmt.Sprint(formatMachineName(m.index), "-", len(gateways)), Controllers: m.listAddresses("", m.controllers, controllerPort), TLS: tlsConfig,
-			MemoryBudget: resources.SharedMemoryBudget, FailureTimeout: replication.NewDefaultOptions().FailureTimeout,
+			MemoryBudget: resources.GetDefaultMemoryBudget(0), FailureTimeout: replication.NewDefaultOptions().FailureTimeout,
 			MaxBatchInterval: flowControl.MaxBatchInterval, MaxQueueDelay: flowControl.TargetLatency, Recorder: metrics.NewRecorder(), Logger: slog.Default(),
 		})
 		gateways = append(gateways, gateway)

@@ -12,7 +12,7 @@ import (
 )
 
 func newGatewayCommand() *cobra.Command {
-	options := node.Options{MemoryBudget: min(resources.GetDefaultMemoryBudget(), resources.SharedMemoryBudget)}
+	options := node.Options{MemoryBudget: resources.GetDefaultMemoryBudget(0)}
 	var httpListen string
 	var security config.Security
 	command := &cobra.Command{

@@ -23,7 +23,6 @@ import (
 	"syncset/internal/frontend"
 	"syncset/internal/metrics"
 	"syncset/internal/node"
-	"syncset/internal/resources"
 )
 
 // shutdownStepTimeout bounds each of draining the HTTP server and handing off the node's roles.
@@ -32,8 +31,8 @@ const shutdownStepTimeout = 10 * time.Second
 func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
 	options := node.Options{
-		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB),
-		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB),
+		LogSegmentSize: int64(16 * config.MiB),
+		DiskReserve:    int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB),
 		MinPartitionSize: int64(defaults.MinPartitionSize),
 	}
 	var httpListen string
@@ -51,6 +50,9 @@ func newNodeCommand() *cobra.Command {
 					return fmt.Errorf("--%s is 0, expected a positive size", name)
 				}
 			}
+			if !command.Flags().Changed("memory-budget") {
+				options.MemoryBudget = node.GetDefaultMemoryBudget(options.DataDirectory)
+			}
 			return runNode(command.Context(), options, httpListen, security)
 		},
 	}
@@ -62,7 +64,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")
-	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection; the default is half of the machine's or the cgroup's memory")
+	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection (default: 1/512 of the disk, at least 1GiB, and at most half of the memory)")
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
 	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy (default: 1/400 of the disk, at least 2GiB)")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")

@@ -2,9 +2,13 @@ package node
 
 import (
 	"cmp"
+	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"syncset/internal/config"
+	"syncset/internal/resources"
 )
 
 // These defaults follow the size of the disk. See journal/full-nodes.md.
@@ -17,6 +21,16 @@ const (
 	logRetentionDivisor = 400
 	minLogRetentionSize = int64(2 * config.GiB)
 )
+
+// GetDefaultMemoryBudget returns the budget for the disk of dataDirectory, which the node may not have created yet.
+// The node's start reports a directory whose disk cannot be read.
+func GetDefaultMemoryBudget(dataDirectory string) int64 {
+	usage, err := vfs.Default.GetDiskUsage(dataDirectory)
+	if parent := filepath.Dir(dataDirectory); err != nil && parent != dataDirectory {
+		return GetDefaultMemoryBudget(parent)
+	}
+	return resources.GetDefaultMemoryBudget(usage.TotalBytes)
+}
 
 // applyDiskDefaults replaces ScrubRate and LogRetentionSize if they are zero.
 func (o *Options) applyDiskDefaults(diskSize uint64) {

@@ -3,7 +3,6 @@ package resources
 
 import (
 	"math"
-	"slices"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -18,26 +17,26 @@ func GetDescriptorLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// SharedMemoryBudget is the default for a process that shares its machine, such as a gateway.
-const SharedMemoryBudget = 1 << 30
+const (
+	// baseMemoryBudget suffices for a process with little or no data.
+	baseMemoryBudget = 1 << 30
+	// With a budget of 1/diskSizeDivisor of its disk, a full node keeps its routing filters in memory. See journal/full-nodes-port.md.
+	diskSizeDivisor = 512
+)
 
-// GetDefaultMemoryBudget returns half of the memory of the machine or, if that is less, of the cgroup. The other half
-// is for the page cache. Below 2 GiB it returns up to three quarters, and leaves the rest to socket buffers and dirty pages.
-func GetDefaultMemoryBudget() int64 {
-	return computeDefaultMemoryBudget(memlimit.FromCgroup, memlimit.FromSystem)
+// GetDefaultMemoryBudget returns the budget of a process whose disk has diskSize bytes. It rises above 1 GiB with the disk, up to half of the memory
+// of the machine or its cgroup; the other half is for the page cache. It leaves a quarter of a smaller memory to socket buffers and dirty pages.
+func GetDefaultMemoryBudget(diskSize uint64) int64 {
+	return computeDefaultMemoryBudget(diskSize, memlimit.FromCgroup, memlimit.FromSystem)
 }
 
-func computeDefaultMemoryBudget(providers ...memlimit.Provider) int64 {
-	var limits []uint64
+func computeDefaultMemoryBudget(diskSize uint64, providers ...memlimit.Provider) int64 {
+	const mebibyte = 1 << 20
+	budget := max(diskSize/diskSizeDivisor, baseMemoryBudget)
 	for _, getLimit := range providers {
 		if limit, err := getLimit(); err == nil { // Otherwise there is no cgroup, or it has no limit.
-			limits = append(limits, limit)
+			budget = min(budget, max(min(limit/4*3, baseMemoryBudget), limit/2))
 		}
 	}
-	if len(limits) == 0 {
-		return SharedMemoryBudget
-	}
-	const mebibyte = 1 << 20
-	limit := slices.Min(limits)
-	return int64(max(min(limit/4*3, SharedMemoryBudget), limit/2) / mebibyte * mebibyte)
+	return int64(budget / mebibyte * mebibyte)
 }

@@ -153,9 +153,9 @@ func (c *Cluster) buildMemberArguments(process *Process) []string {
 	listenFlag, advertiseFlag, roleFlags := "--listen", "--advertise", c.options.ControllerFlags
 	if process.Role == RoleNode {
 		arguments = append(arguments, "--rack", process.Rack, "--controllers", c.joinControllerAddresses(), "--http-listen", process.HTTPAddress)
-		// By default, each node would take half of the machine. The flag would override the environment and --config.
+		// By default, each node would size its budget for the whole disk. The flag would override the environment and --config.
 		if !config.HasExternalValue(slices.Concat(c.options.NodeFlags, process.Flags), "memory-budget") {
-			arguments = append(arguments, "--memory-budget", config.ByteSize(min(resources.GetDefaultMemoryBudget(), resources.SharedMemoryBudget)).String())
+			arguments = append(arguments, "--memory-budget", config.ByteSize(resources.GetDefaultMemoryBudget(0)).String())
 		}
 		listenFlag, advertiseFlag, roleFlags = "--transport-listen", "--transport-advertise", c.options.NodeFlags
 	}
