@@ -36,7 +36,10 @@ func (d *disk) getStamp() *protocol.DiskStamp {
 func (p *nodeProcess) loadStartStamp() {
 	d, stamp := p.disk, p.disk.getStamp()
 	history := p.world.stampHistories[d.nodeID]
-	history.hasRegressed = history.hasRegressed || history.lastDisk != nil && cluster.CompareStamps(stamp, history.lastDisk.getStamp()) < 0
+	// An image from before a damaged log's start has a higher position, but lacks that start's stamp.
+	if last := history.lastDisk; last != nil && (cluster.CompareStamps(stamp, last.getStamp()) < 0 || d.startStamp != last.startStamp) {
+		history.hasRegressed = true
+	}
 	history.lastDisk = d
 	p.world.stampHistories[d.nodeID] = history
 
