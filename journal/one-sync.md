@@ -57,7 +57,14 @@ The variants were switches in one instrumented build, without the quarantine's p
 | **Both** | 2.26, 2.45, 2.42 | 5.5, 6.0, 6.0 | 488, 497, 501 |
 | Both, with the data on tmpfs | 1.46, 1.45, 1.49 | 3.0, 2.9, 3.1 | 518, 521, 521 |
 
-That is 0.44 times the median and 0.61 times the p99, short of the targets of 0.4 and 0.5.
+A later series compared the finished one-round change with 0.4.0, on another such machine, for 10 s per run and with five controllers. It read every write back, and found no loss or wrong answer.
+
+| | p50, ms | p99, ms | CPU µs per request | Saturating `bulk` with 32 connections and a log of 64 MiB, thousand writes/s in 3 s |
+|---|---|---|---|---|
+| 0.4.0 | 6.50, 7.10, 6.59 | 12.8, 12.7, 13.2 | 525, 509, 514 | 162, 152, 160 |
+| One round and one sync | 2.66, 2.72, 2.53 | 7.8, 7.6, 6.5 | 524, 521, 519 | 219, 203, 205 |
+
+The median is 0.44 times that of 0.4.0 in the first series, and 0.40 times in the second; the target was 0.4. The p99 is 0.61 and 0.59 times, and misses its target of 0.5.
 
 ### Where the time goes
 

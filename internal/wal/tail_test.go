@@ -62,10 +62,12 @@ func (i *tailImages) writeLog(t *testing.T, precedingSegmentCount int) {
 	for range precedingSegmentCount {
 		nextSeqNo = log.appendFlushedSegments(1, nextSeqNo, 1)
 		time.Sleep(time.Second)
+		synctest.Wait()
 	}
 	i.flushed, i.entries = flushedSeqNos{1: nextSeqNo - 1}, log.appendEntries(2, 1, 1, 1)
 	log.syncLog()
 	time.Sleep(time.Second)
+	synctest.Wait()
 	i.before = cloneSyncedFiles(fileSystem)
 	i.path, i.batchOffset = log.directory.getPath(log.active.segment.generation, segmentSuffix), log.active.size
 	// Separate records let a prefix of the batch survive.
@@ -254,6 +256,7 @@ func TestSpareSegmentHasDurableFiller(t *testing.T) {
 		for range 12 {
 			nextSeqNo = log.appendFlushedSegments(1, nextSeqNo, 1)
 			time.Sleep(time.Second)
+			synctest.Wait()
 			generation, expected := log.spare.segment.generation, make([]byte, testSegmentSize)
 			encodeFiller(expected, generation, 0)
 			if !bytes.Equal(getFileData(t, cloneSyncedFiles(fileSystem), log.directory.getPath(generation, segmentSuffix)), expected) {
