@@ -22,6 +22,11 @@ func (s *Summary) HasBoundaryBetween(afterSeqNo, beforeSeqNo uint64) bool {
 	return afterSeqNo <= s.ExpiryHorizon && s.ExpiryHorizon < beforeSeqNo || s.countClosedThrough(afterSeqNo) < s.countClosedThrough(beforeSeqNo)
 }
 
+// GetExpiryHorizon implements timeline.Log.
+func (s *Summary) GetExpiryHorizon() uint64 {
+	return s.ExpiryHorizon
+}
+
 // GetLastTombstoneSeqNo implements timeline.Log.
 func (s *Summary) GetLastTombstoneSeqNo() uint64 {
 	return s.LastTombstoneSeqNo

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -61,7 +62,19 @@ func (p *primary) attachTimeMark(entry *protocol.Entry) {
 	for i := range queue.stamps {
 		queue.stamps[i].ClockNs = cluster.RaiseAboveWatermark(p.retention.index, queue.stamps[i].ClockNs)
 	}
-	entry.TimeMark, queue.stamps = &protocol.TimeMark{WallTimeMs: m.leaderTimeMs, Stamps: queue.stamps}, nil
+	entry.TimeMark, queue.stamps = &protocol.TimeMark{WallTimeMs: m.leaderTimeMs, PausedSeqNo: p.findPausedSeqNo(), Stamps: queue.stamps}, nil
+}
+
+// findPausedSeqNo returns TimeMark.PausedSeqNo. A pause that resets the ages makes all earlier marks equally old.
+func (p *primary) findPausedSeqNo() uint64 {
+	if pause := p.retention.index.GetAgePause(); pause != nil && !pause.ResetsAges {
+		for _, mark := range slices.Backward(p.retention.logged.Timeline.ListStamped()) {
+			if mark.Stamp < pause.StartNs {
+				return mark.LastSeqNo
+			}
+		}
+	}
+	return 0
 }
 
 // stampTimeMarks visits all primaries once per interval, so that an idle shard needs no timer.

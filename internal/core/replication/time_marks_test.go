@@ -166,3 +166,17 @@ func TestExpiryNeedsNoTimelyBarrierAndHoldsNoRequest(t *testing.T) {
 		t.Errorf("DocumentCount=%d and jobCount=%d, expected no document and the job of the read", count, len(f.jobs))
 	}
 }
+
+// The clock runs while the index has no retention. A shorter retention afterwards needs marks as narrow as the documents' ages.
+func TestTimeWithoutARetentionDoesNotWidenEarlierMarks(t *testing.T) {
+	f := newMarkFixture(time.Hour)
+	f.runFor(40*time.Second, f.writeDocument)
+	marks := &f.primaries[1].retention.logged.Timeline
+	lastSeqNo, markCount := marks.ListStamped()[30].LastSeqNo, 31
+	f.index = &protocol.Index{Name: "scans", FirstShardId: 1, Settings: f.index.Settings, AgePause: &protocol.AgePause{StartNs: int64(f.now), FollowsRemoval: true}}
+	f.applyClock(0)
+	f.runFor(5*time.Minute, f.writeDocument)
+	if count := marks.CountMarksThrough(lastSeqNo); count != markCount || len(marks.ListMarks()) > markCount+150 {
+		t.Errorf("%d of %d marks precede the pause, expected %d, and the later ones thinned", count, len(marks.ListMarks()), markCount)
+	}
+}

@@ -8,13 +8,18 @@ const (
 	// A merged mark spans at most 1/ageDivisor of its age. It then delays an expiry by at most that share of any
 	// retention, and a shard that is written for 90 days has about 300 marks.
 	ageDivisor = 16
+	// maxPausedMarkCount bounds the timeline of an index whose retention is removed again and again.
+	maxPausedMarkCount = 2048
 )
 
 // thinMarks merges neighboring marks. It keeps the first mark, because nothing bounds the age of the entries before it.
-func (t *Timeline) thinMarks(log Log) {
+// It also keeps the unexpired marks through pausedSeqNo.
+func (t *Timeline) thinMarks(log Log, pausedSeqNo uint64) {
 	index := len(t.marks) - 1
 	if index <= thinningPeriod {
 		return
+	} else if index >= maxPausedMarkCount {
+		pausedSeqNo = 0
 	}
 	// The ages are those of marks[index]. They add only forward steps, because both clocks can step back.
 	var wallAgeMs, stampAge int64
@@ -28,7 +33,8 @@ func (t *Timeline) thinMarks(log Log) {
 		}
 		// The stamp of the mark before the pair is the best lower bound of the time of its first write.
 		isNarrow := merged.LastTimeMs-merged.FirstTimeMs <= wallAgeMs/ageDivisor && (!isStamped || later.Stamp-t.marks[index-2].Stamp <= stampAge/ageDivisor)
-		if isNarrow && index < len(t.marks)-thinningPeriod && index != t.stampedCount && !log.HasBoundaryBetween(earlier.LastSeqNo, later.LastSeqNo) {
+		isPaused := earlier.LastSeqNo <= pausedSeqNo && earlier.LastSeqNo > log.GetExpiryHorizon()
+		if isNarrow && !isPaused && index < len(t.marks)-thinningPeriod && index != t.stampedCount && !log.HasBoundaryBetween(earlier.LastSeqNo, later.LastSeqNo) {
 			*earlier = merged
 			t.marks = slices.Delete(t.marks, index, index+1)
 			if isStamped {

@@ -42,7 +42,7 @@ type Timeline struct {
 	marks      []Mark
 	// stampedCount is the number of leading marks that have a stamp.
 	stampedCount int
-	// addedCount counts the marks that were added since the last thinning.
+	// addedCount counts the marks that a protocol.TimeMark has started since the last thinning.
 	addedCount int
 }
 
@@ -128,6 +128,8 @@ func (t *Timeline) ConvertStamps(convert func(stamp int64) int64) {
 type Log interface {
 	// HasBoundaryBetween reports whether the end of a partition, or of the expired documents, separates the two entries.
 	HasBoundaryBetween(afterSeqNo, beforeSeqNo uint64) bool
+	// GetExpiryHorizon returns the seq_no through which documents have expired.
+	GetExpiryHorizon() uint64
 	// GetLastTombstoneSeqNo returns the seq_no of the last unpurged tombstone, or zero.
 	GetLastTombstoneSeqNo() uint64
 }
@@ -138,6 +140,10 @@ func (t *Timeline) AddEntry(entry *protocol.Entry, log Log) {
 	switch count := len(t.marks); {
 	case entry.TimeMark != nil:
 		t.addMark(entry.SeqNo, entry.TimeMark.WallTimeMs, log)
+		if t.addedCount++; t.addedCount == thinningPeriod {
+			t.thinMarks(log, entry.TimeMark.PausedSeqNo)
+			t.addedCount = 0
+		}
 	case count == 0:
 		return
 	case t.stampedCount == count || log.HasBoundaryBetween(t.marks[count-1].LastSeqNo, entry.SeqNo):
@@ -157,11 +163,7 @@ func (t *Timeline) addMark(seqNo uint64, timeMs int64, log Log) {
 	if t.IsZero() {
 		t.firstSeqNo, mark.LastTombstoneSeqNo = seqNo, log.GetLastTombstoneSeqNo()
 	}
-	t.marks, t.addedCount = append(t.marks, mark), t.addedCount+1
-	if t.addedCount == thinningPeriod {
-		t.thinMarks(log)
-		t.addedCount = 0
-	}
+	t.marks = append(t.marks, mark)
 }
 
 // RemoveDocument uncounts the live document at seqNo. The marks do not count a document from before them.

@@ -20,6 +20,8 @@ func (f *fixture) HasBoundaryBetween(afterSeqNo, beforeSeqNo uint64) bool {
 	return afterSeqNo < f.closeSeqNo && f.closeSeqNo < beforeSeqNo
 }
 
+func (*fixture) GetExpiryHorizon() uint64 { return 0 }
+
 func (*fixture) GetLastTombstoneSeqNo() uint64 { return 0 }
 
 func (f *fixture) addWrite(operation protocol.Operation, mark *protocol.TimeMark) {
