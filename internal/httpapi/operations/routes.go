@@ -30,7 +30,7 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		newRoute("status", http.MethodGet, "status", h.handleStatus),
 		newRoute("drain", http.MethodPut, "nodes/{name}/drain", h.newChangeHandler(buildDrainRequest)),
 		newRoute("undrain", http.MethodDelete, "nodes/{name}/drain", h.newChangeHandler(buildDrainRequest)),
-		newRoute("remove_node", http.MethodDelete, "nodes/{name}", h.newChangeHandler(buildRemoveNodeRequest)),
+		newRoute("remove_node", http.MethodDelete, "nodes/{name}", h.newChangeHandler(h.buildRemoveNodeRequest)),
 		newRoute("add_controller", http.MethodPost, "controllers", h.newChangeHandler(buildAddControllerRequest), "address"),
 		newRoute("remove_controller", http.MethodDelete, "controllers/{name}", h.newChangeHandler(buildRemoveControllerRequest)),
 		newRoute("finalize_upgrade", http.MethodPost, "finalize_upgrade", h.handleFinalizeUpgrade),
@@ -77,11 +77,6 @@ func findNodeID(state *cluster.State, name string) (protocol.NodeID, error) {
 func buildDrainRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {
 	id, err := findNodeID(state, call.GetVariable("name"))
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_DrainNode{DrainNode: &protocol.NodeDrain{NodeId: id, IsDraining: call.HTTP.IsPut()}}}, err
-}
-
-func buildRemoveNodeRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {
-	id, err := findNodeID(state, call.GetVariable("name"))
-	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_RemoveNode{RemoveNode: id}}, err
 }
 
 func buildAddControllerRequest(call *rest.Call, _ *cluster.State) (*protocol.AdminRequest, error) {
