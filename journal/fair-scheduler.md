@@ -75,16 +75,17 @@ Only the slow run's logs lack the early election, "because a majority does not h
 
 ### A hot shard
 
-Three nodes share 12 cores and have 24 shards. 6,000 connections of `hot-key` saturate one shard, beside 1,000 requests per second of `main`, whose median is 3 ms without them. These are three alternating runs.
+Three nodes share 12 cores. 6,000 connections of `hot-key` saturate one of 24 shards, beside 1,000 requests per second of `main` on another index. These are three alternating runs.
 
 | | `56d80d08` | `4f4849fb` |
 |---|---|---|
-| Median of `main`, ms | 36, 39, 35 | 7.9, 7.8, 8.1 |
-| Its p99, ms | 69, 71, 71 | 81, 84, 141 |
-| Thousands of requests per second on the hot shard | 165, 160, 175 | **87, 85, 113** |
+| p99 of `main` alone, ms | 4.8, 4.5, 4.4 | 4.5, 4.6, 4.9 |
+| Its p99 beside the hot shard, ms | 64, 60, 62 | 14.9, 14.5, 15.2 |
+| Its median then, ms | 34, 33, 32 | 7.6, 8.2, 8.3 |
+| Thousands of requests per second on the hot shard | 179, 184, 186 | **97, 106, 113** |
 
-**The target of twice the p99 is not shown, and the median misses it.** The p99 here is that of the hot shard's queue, because one in 24 requests of `main` is for that shard. `syncset scenario hot-shard` has the same flaw; use another `--index`.
-The isolation costs the hot shard up to half of its throughput while other shards have traffic.
+**The p99 rises 3.2-fold instead of 14-fold, so the target of 2 is missed.** The isolation costs the hot shard over 40% of its throughput while other shards have traffic.
+A first series put `main` on the same index, and gave it a p99 of 81 to 141 ms. That was the hot shard's queue, which got one in 24 of its requests. `syncset scenario hot-shard` probably has the same flaw.
 
 **Wrong guess:** that the scheduler alone would isolate it. On a node that is short of CPU time, the hot shard's clients wait for their parsing permits, in front of all others. So a hot shard gets hardly any credit while that queue exists.
 That change was not measured by itself on an idle machine.
