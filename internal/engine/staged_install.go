@@ -4,18 +4,46 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 )
 
-// ListUnstagedTables returns the tables of manifest that InstallStaged would lack.
-func (e *Engine) ListUnstagedTables(copyID protocol.CopyID, manifest *Manifest) ([]TableInfo, error) {
-	var infos []TableInfo
-	for _, run := range manifest.Runs {
-		infos = append(infos, run.Tables...)
+// StagedSizes has, by the hash of a table, the number of its first bytes that an empty copy has received.
+type StagedSizes map[string]int64
+
+// GetTotal returns the sum of the sizes.
+func (s StagedSizes) GetTotal() (total int64) {
+	for _, size := range s {
+		total += size
 	}
-	if len(infos) == 0 {
+	return total
+}
+
+// GetStagedSizes does not access the disk.
+func (e *Engine) GetStagedSizes(copyID protocol.CopyID) StagedSizes {
+	return e.store.GetStagedSizes(copyID)
+}
+
+// DiscardStagedTables deletes the copy's staged tables in the background.
+func (e *Engine) DiscardStagedTables(copyID protocol.CopyID) {
+	_ = e.store.DiscardStagedTables(copyID, nil) // A copy that is not stored has none.
+}
+
+// prepareStaging deletes the staged tables that a snapshot with these tables does not need.
+func (e *Engine) prepareStaging(copyID protocol.CopyID, tables []TableInfo) error {
+	if errors.Is(e.store.DiscardStagedTables(copyID, tables), storage.ErrNotStored) && len(tables) > 0 {
+		return e.commitUpdates(nil) // Only a copy in the catalog keeps its files over a restart.
+	}
+	return nil
+}
+
+// ListUnstagedTables returns the tables of manifest that InstallStaged would lack. It checks the hashes of those from before a restart.
+func (e *Engine) ListUnstagedTables(copyID protocol.CopyID, manifest *Manifest) ([]TableInfo, error) {
+	tables := manifest.ListTables()
+	if len(tables) == 0 {
 		return nil, nil
 	}
 	c, _, err := e.beginInstall(copyID)
@@ -23,17 +51,20 @@ func (e *Engine) ListUnstagedTables(copyID protocol.CopyID, manifest *Manifest) 
 		return nil, err
 	}
 	defer e.endInstall(c)
-	unstaged, err := e.store.ListUnstagedTables(copyID, infos)
-	if errors.Is(err, storage.ErrNotStored) {
-		return infos, e.commitUpdates(nil) // Only a copy in the catalog keeps its files over a restart.
+	if err := e.prepareStaging(copyID, tables); err != nil {
+		return nil, err
 	}
-	return unstaged, err
+	job, staged := background.StartJob(e.lifetime, background.PriorityNormal, nil), e.GetStagedSizes(copyID)
+	defer job.Finish()
+	return slices.DeleteFunc(tables, func(info TableInfo) bool {
+		return staged[info.Hash] == info.Size && e.store.StageTable(copyID, info, info.Size, io.MultiReader(), job.TakeStep) == nil
+	}), e.checkOpen()
 }
 
 // StageTable stores one table file for InstallStaged, which it keeps over a restart. It is safe for concurrent
 // use, and must return before Close is called.
 func (e *Engine) StageTable(copyID protocol.CopyID, info TableInfo, input io.Reader) error {
-	return e.store.StageTable(copyID, info, input)
+	return e.store.StageTable(copyID, info, 0, input, nil)
 }
 
 // InstallStaged is InstallSnapshot for a Snapshot of any shard, whose tables have been staged. The caller may have
@@ -43,13 +74,6 @@ func (e *Engine) InstallStaged(copyID protocol.CopyID, manifest *Manifest, recor
 		if err := manifest.Validate(); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 		}
-		update.State.Summary = manifest.Summary.Clone()
-		return e.writeTable(update, func(output *storage.TableWriter) error {
-			// The tables stay staged until the download of records has succeeded.
-			if err := e.receiveExternalRuns(output, manifest, records); err != nil {
-				return err
-			}
-			return e.addTableRuns(manifest, output.AdoptRun)
-		})
+		return e.receiveParts(update, manifest, records)
 	})
 }

@@ -19,7 +19,9 @@ import (
 func findStagedFile(t *testing.T, fs vfs.FS, copyID protocol.CopyID) string {
 	names, err := fs.List(testDirectory)
 	requireNoError(t, err)
-	index := slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, fmt.Sprint(copyID, "-staged-")) })
+	index := slices.IndexFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, fmt.Sprint("copy", copyID, "-")) && strings.Contains(name, "-staged-")
+	})
 	return fs.PathJoin(testDirectory, names[index])
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
@@ -87,8 +88,10 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
 		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {
-			if _, size := s.engine.GetCopyStats(copyID); size >= minReportedCopySize {
-				report.CopySizes[copyID] = int64(size)
+			s.discardUnneededTables(s.states.GetState(), copyID)
+			_, copySize := s.engine.GetCopyStats(copyID)
+			if size := int64(copySize) + s.engine.GetStagedSizes(copyID).GetTotal(); size >= minReportedCopySize {
+				report.CopySizes[copyID] = max(size, report.CopySizes[copyID])
 			}
 			if size := int64(s.engine.GetStoredSize(copyID)); size >= minReportedCopySize && placement.AddGrowthMargin(size) > report.AvailableSize {
 				oversizedIDs = append(oversizedIDs, copyID)
@@ -98,6 +101,17 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 			s.inbox.postFunction(func(plane *dataplane.Plane) { plane.Copies.DropOversizedCopies(oversizedIDs) })
 		}
 		sendMessage(&protocol.NodeMessage{DiskReport: report})
+	}
+}
+
+// discardUnneededTables deletes the copy's staged tables if writes need their space, or if state has unlisted the copy.
+// After a restart, state can be older than the copy.
+func (s *storage) discardUnneededTables(state *cluster.State, copyID protocol.CopyID) {
+	if len(s.engine.GetStagedSizes(copyID)) == 0 {
+		return
+	}
+	if s.isLocalDiskFull() || state != nil && state.HasIssuedCopy(0, copyID) && findShardOfCopy(state, copyID) == nil {
+		s.engine.DiscardStagedTables(copyID)
 	}
 }
 

@@ -95,6 +95,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
 		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent,
+		CanResume: func() bool { return s.states.GetState().HasVersion(recovery.VersionResumableTransfers) },
 	})
 	return s, recovered, nil
 }

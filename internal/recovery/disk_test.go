@@ -106,15 +106,15 @@ func TestInstallationEndsBeforeOtherWritesFillTheDisk(t *testing.T) {
 
 func TestConcurrentInstallationsShareTheAvailableSpace(t *testing.T) {
 	n := startNode(t, Options{GetAvailableSize: func() int64 { return 100 }})
-	checkChunk, err := n.space.reserveSpace(2, 60)
+	checkChunk, err := n.space.reserveSpace(2, 60, 0)
 	requireNoError(t, err)
-	_, err = n.space.reserveSpace(3, 60)
+	_, err = n.space.reserveSpace(3, 60, 0)
 	requireErrorContains(t, err, "has room for 40")
 	requireNoError(t, checkChunk(10))
 	if sizes, unreservedSize := n.ListReservations(); sizes[2] != 60 || unreservedSize != 50 {
 		t.Fatalf("sizes=%v and unreservedSize=%d, expected 60 for copy 2 and 50", sizes, unreservedSize)
 	}
 	n.space.releaseSpace(2)
-	_, err = n.space.reserveSpace(3, 60)
+	_, err = n.space.reserveSpace(3, 60, 0)
 	requireNoError(t, err)
 }

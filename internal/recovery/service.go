@@ -67,6 +67,8 @@ type Options struct {
 	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
 	// IsUrgent, if set, reports whether the shard of target has fewer complete copies than its minimum.
 	IsUrgent func(target protocol.CopyID) bool
+	// CanResume, if set, reports whether all nodes have VersionResumableTransfers.
+	CanResume func() bool
 	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
 	GetAvailableSize func() int64
 }
@@ -95,6 +97,7 @@ type Service struct {
 	// stalledCount counts the engine calls that have stalled and not yet returned.
 	stalledCount atomic.Int32
 	space        spaceReservations
+	holds        tableHolds
 
 	// mutex orders the start of a transfer with the end of lifetime.
 	mutex       sync.Mutex
@@ -112,6 +115,7 @@ func NewService(options Options) *Service {
 	s := &Service{options: options, outgoing: newDirectionLimits(&options), incoming: newDirectionLimits(&options)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.space = spaceReservations{getAvailableSize: options.GetAvailableSize, byCopy: map[protocol.CopyID]*reservation{}}
+	s.holds.byTransfer = map[transferKey]*tableHold{}
 	s.replayThrottle = newReplayThrottle(options.BytesPerSecond)
 	s.handleService(transport.ServiceSnapshot, s.receiveSnapshot)
 	s.handleService(transport.ServiceSnapshotRelay, s.relaySnapshot)
@@ -129,10 +133,10 @@ func (s *Service) handleService(service transport.Service, serve func(context.Co
 
 // SendSnapshot copies the local copy source, as of the end of its wait for a transfer slot, into
 // the empty copy target on route.Node. It returns nil once the target has it durably.
-// After an error the target is either empty or complete.
+// After an error the target is either empty or complete. An empty one keeps what has arrived for the next call.
 func (s *Service) SendSnapshot(ctx context.Context, route Route, source, target protocol.CopyID, term uint64) error {
 	err := s.runTransfer(ctx, func(ctx context.Context) error {
-		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term})
+		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term, isResumable: s.options.CanResume != nil && s.options.CanResume()})
 	})
 	if err != nil {
 		return fmt.Errorf("send snapshot of copy %d to copy %d at %s: %w", source, target, s.options.ResolveAddress(route.Node), err)
@@ -175,7 +179,7 @@ func (s *Service) runTransfer(ctx context.Context, transfer func(context.Context
 	return transfer(ctx)
 }
 
-func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) error {
+func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) (err error) {
 	// An obsolete transfer would keep its slots on both nodes.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -196,10 +200,19 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	if err := peer.writeFrame(frameOffer, request.encodePayload()); err != nil {
 		return err
 	}
-	if _, err := peer.readFrame(frameAccepted); err != nil {
+	accepted, err := peer.readFrame(frameAccepted)
+	if err != nil {
+		return err
+	}
+	staged, err := decodeStagedSizes(accepted)
+	if err != nil {
 		return err
 	}
 	go peer.sendHeartbeats()
+	if request.isResumable {
+		endAttempt := s.holdTables(peer.ctx, source, request)
+		defer func() { endAttempt(err) }()
+	}
 	result := make(chan error, 1)
 	go func() {
 		_, err := peer.readFrame(frameInstalled)
@@ -213,7 +226,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		defer peer.job.Finish()
 		output := bufio.NewWriterSize(peer, maxChunkSize)
 		written <- s.runWatched(peer, cancel, func() error {
-			if err := s.options.Engine.WriteSnapshot(source, output); err != nil {
+			if err := s.options.Engine.WriteUnstaged(source, staged, output); err != nil {
 				return err
 			}
 			return output.Flush()
@@ -267,18 +280,34 @@ func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Con
 }
 
 func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol.Position, err error) {
-	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64))); err != nil {
+	var accepted []byte
+	var staged engine.StagedSizes
+	if request.isResumable {
+		accepted = encodeStagedSizes(s.options.Engine.GetStagedSizes(request.target))
+		staged, _ = decodeStagedSizes(accepted) // The sender omits only the tables that fit into the frame.
+	}
+	defer func() {
+		// The space is needed for writes, and the control plane moves only a copy of which little has arrived.
+		if errors.Is(err, errNoSpace) {
+			s.options.Engine.DiscardStagedTables(request.target)
+		}
+	}()
+	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64)), staged.GetTotal()); err != nil {
 		return applied, err
 	}
 	defer s.space.releaseSpace(request.target)
-	if err := peer.writeFrame(frameAccepted, nil); err != nil {
+	if err := peer.writeFrame(frameAccepted, accepted); err != nil {
 		return applied, err
 	}
 	peer.job = s.startJob(peer, request, s.incoming)
 	defer peer.job.Finish()
 	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	err = s.runWatched(peer, reportStall, func() (err error) {
-		applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
+		if request.isResumable {
+			applied, err = s.options.Engine.ResumeInstall(request.target, staged, peer, peer.recordLocalRead)
+		} else {
+			applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
+		}
 		return err
 	})
 	return applied, err

@@ -67,7 +67,11 @@ func getNodeID(endpoint *transport.Endpoint) protocol.NodeID {
 
 // startNode starts a node with the filled sourceCopy and the empty copies 2 to 9.
 func startNode(t *testing.T, options Options) *testNode {
-	n := &testNode{disk: vfs.NewCrashableMem(), ended: make(chan protocol.Position, 16), flushed: make(chan struct{}, 16)}
+	return startNodeOnDisk(t, vfs.NewCrashableMem(), options)
+}
+
+func startNodeOnDisk(t *testing.T, disk *vfs.MemFS, options Options) *testNode {
+	n := &testNode{disk: disk, ended: make(chan protocol.Position, 16), flushed: make(chan struct{}, 16)}
 	n.engine, n.endpoint = openEngine(t, errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.waitForDisk)), func(map[protocol.CopyID]uint64) { n.flushed <- struct{}{} }), startEndpoint(t)
 	for copyID := range protocol.CopyID(9) {
 		n.engine.CreateCopy(testShard, copyID+1)

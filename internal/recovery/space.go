@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
 	"syncset/internal/core/protocol"
 )
+
+var errNoSpace = errors.New("the disk has no room")
 
 // spaceReservations keeps incoming snapshots from filling the disk, which would stop the node's other shards.
 type spaceReservations struct {
@@ -28,18 +31,18 @@ func (r *spaceReservations) getUnreservedSize(availableSize int64) int64 {
 }
 
 // reserveSpace returns the check of each received chunk, since size is an estimate and other writes continue.
-func (r *spaceReservations) reserveSpace(copyID protocol.CopyID, size int64) (checkChunk func(size int) error, err error) {
+func (r *spaceReservations) reserveSpace(copyID protocol.CopyID, size, stagedSize int64) (checkChunk func(size int) error, err error) {
 	availableSize := r.getAvailableSize()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if unreservedSize := r.getUnreservedSize(availableSize); size > unreservedSize {
-		return nil, fmt.Errorf("the copy needs %d bytes, but the disk has room for %d", size, max(unreservedSize, 0))
+	reserved := &reservation{size: size, remainingSize: max(size-stagedSize, 0)}
+	if unreservedSize := r.getUnreservedSize(availableSize); reserved.remainingSize > unreservedSize {
+		return nil, fmt.Errorf("%w: the copy needs %d bytes, but the disk has room for %d", errNoSpace, reserved.remainingSize, max(unreservedSize, 0))
 	}
-	reserved := &reservation{size, size}
 	r.byCopy[copyID] = reserved
 	return func(chunkSize int) error {
 		if r.getAvailableSize() < int64(chunkSize) {
-			return fmt.Errorf("the disk has no room for the rest of copy %d", copyID)
+			return fmt.Errorf("%w for the rest of copy %d", errNoSpace, copyID)
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -56,7 +59,7 @@ func (r *spaceReservations) releaseSpace(copyID protocol.CopyID) {
 
 // ReserveSpace accounts for a copy of about size bytes that is installed from elsewhere, until release.
 func (s *Service) ReserveSpace(copyID protocol.CopyID, size int64) (checkChunk func(size int) error, release func(), err error) {
-	checkChunk, err = s.space.reserveSpace(copyID, size)
+	checkChunk, err = s.space.reserveSpace(copyID, size, 0)
 	return checkChunk, func() { s.space.releaseSpace(copyID) }, err
 }
 

@@ -28,10 +28,12 @@ const (
 )
 
 const (
-	// An offer of sizedOfferVersion also has the copy's size.
-	formatVersion     = 1
-	sizedOfferVersion = 2
-	offerSize         = 17
+	// An offer of sizedOfferVersion also has the copy's size. So does one of resumableOfferVersion, whose
+	// frameAccepted lists the bytes that the target has staged.
+	formatVersion         = 1
+	sizedOfferVersion     = 2
+	resumableOfferVersion = 3
+	offerSize             = 17
 	// maxChunkSize is small, so that a snapshot delays other traffic on the link only briefly.
 	maxChunkSize         = 64 << 10
 	heartbeatsPerTimeout = 5
@@ -42,16 +44,21 @@ type offer struct {
 	target protocol.CopyID
 	term   uint64
 	// size estimates the copy's bytes on disk. It is zero if it is unknown.
-	size uint64
+	size        uint64
+	isResumable bool
 }
 
 func (o offer) encodePayload() []byte {
 	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{formatVersion}, o.target), o.term)
-	if o.size > 0 {
-		encoded = binary.LittleEndian.AppendUint64(encoded, o.size)
+	switch {
+	case o.isResumable:
+		encoded[0] = resumableOfferVersion
+	case o.size > 0:
 		encoded[0] = sizedOfferVersion
+	default:
+		return encoded
 	}
-	return encoded
+	return binary.LittleEndian.AppendUint64(encoded, o.size)
 }
 
 func decodeOffer(encoded []byte) (decoded offer, err error) {
@@ -59,10 +66,10 @@ func decodeOffer(encoded []byte) (decoded offer, err error) {
 		decoded = offer{target: binary.LittleEndian.Uint64(encoded[1:]), term: binary.LittleEndian.Uint64(encoded[9:])}
 	}
 	if len(encoded) >= offerSize+8 {
-		decoded.size = binary.LittleEndian.Uint64(encoded[offerSize:])
+		decoded.size, decoded.isResumable = binary.LittleEndian.Uint64(encoded[offerSize:]), encoded[0] == resumableOfferVersion
 	}
 	if !bytes.Equal(encoded, decoded.encodePayload()) {
-		return offer{}, fmt.Errorf("%w: expected a snapshot offer of version %d or %d", protocol.ErrMalformed, formatVersion, sizedOfferVersion)
+		return offer{}, fmt.Errorf("%w: expected a snapshot offer of version %d to %d", protocol.ErrMalformed, formatVersion, resumableOfferVersion)
 	}
 	return decoded, nil
 }
@@ -178,6 +185,13 @@ func (s *stream) sendResult(kind frameKind, cause error) error {
 		_, err = s.connection.ReadFrame()
 	}
 	return cause
+}
+
+// recordLocalRead is a step of the transfer that needs no network, and so does not count toward its rate.
+func (s *stream) recordLocalRead(int) error {
+	s.progress.Add(1)
+	defer s.progress.Add(1)
+	return s.job.TakeStep(0)
 }
 
 // Write implements io.Writer.

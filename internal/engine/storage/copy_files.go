@@ -121,8 +121,7 @@ func (s *Store) reconcileFiles() error {
 			if info, err := s.options.FS.Stat(path); err == nil {
 				c.unlistedSize += uint64(info.Size())
 			}
-		case c != nil && c.isStagedFile(name):
-			c.stagedPaths = append(c.stagedPaths, path)
+		case s.loadStagedTable(name):
 		case isTablePath(name):
 			s.deleter.deleteFile(path)
 		default:

@@ -80,6 +80,14 @@ func ReadManifest(input io.Reader) (*Manifest, error) {
 	return m, m.Validate()
 }
 
+// ListTables returns the tables of all runs.
+func (m *Manifest) ListTables() (infos []table.Info) {
+	for _, r := range m.Runs {
+		infos = append(infos, r.Tables...)
+	}
+	return infos
+}
+
 func (m *Manifest) startsWithExternalRun() bool {
 	return len(m.Runs) > 0 && m.Runs[0].IsExternal
 }

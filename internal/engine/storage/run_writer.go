@@ -1,9 +1,6 @@
 package storage
 
 import (
-	"errors"
-	"io"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/protocol"
@@ -58,19 +55,6 @@ func (w *runWriter) addRecord(key protocol.Key, value []byte) error {
 		return err
 	}
 	return w.finishTable()
-}
-
-// copyTable adds a table whose file is the next info.Size bytes of input.
-func (w *runWriter) copyTable(info table.Info, input io.Reader) error {
-	file, err := w.createFile()
-	if err != nil {
-		return err
-	}
-	w.setLastInfo(info)
-	if err = table.CopyFile(file, input, &info); err == nil {
-		err = file.SyncData()
-	}
-	return errors.Join(err, file.Close())
 }
 
 func (w *runWriter) finishTable() error {

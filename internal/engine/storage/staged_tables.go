@@ -4,105 +4,207 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
+	"maps"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
 )
 
-// A staged table is a complete, durable file for an empty copy, which has not been installed yet. It outlasts a
-// restart, so that a restore resumes. It is deleted once the copy has a table, or is dropped.
+// A staged table is a file for an empty copy, which no manifest lists yet. It outlasts a failed transfer and a
+// restart, so that a rebuild or a restore resumes. It is deleted once the copy has a table, or is dropped.
 
-const stagedInfix = "-staged-"
+// stagedNameFormat has the copy's id, a unique number, the table's hash and either completeSuffix or partialSuffix.
+const (
+	stagedNameFormat = copyFilePrefix + "%d-%d-staged-%x%s"
+	completeSuffix   = tableSuffix
+	partialSuffix    = ".partial" + tableSuffix
+)
 
-// ErrNotStored means that the store lacks the copy, whose creation or drop may just have been requested.
-var ErrNotStored = errors.New("the copy is not in the catalog")
+var (
+	// ErrNotStored means that the store lacks the copy, whose creation or drop may just have been requested.
+	ErrNotStored = errors.New("the copy is not in the catalog")
+	errNotStaged = errors.New("the staged table has been discarded")
+)
 
-// getStagedPath encodes the hash, which comes from outside the node.
-func (s *Store) getStagedPath(copyID protocol.CopyID, info table.Info) string {
-	return s.getPath(fmt.Sprintf("%s%d%s%x%s", copyFilePrefix, copyID, stagedInfix, info.Hash, tableSuffix))
+// stagedTable has the first size bytes of a table.
+type stagedTable struct {
+	path string
+	size int64
+	// isComplete means that the file was durable and had its hash. isVerified means that this process has checked that.
+	isComplete, isVerified bool
 }
 
-// isStagedFile reports whether Open must keep the file with this name for c.
-func (c *storedCopy) isStagedFile(name string) bool {
-	return strings.Contains(name, stagedInfix) && c.current.state.Applied.SeqNo == 0
+// getStagedPath encodes hash, which comes from outside the node.
+func (s *Store) getStagedPath(copyID protocol.CopyID, number uint64, hash, suffix string) string {
+	return s.getPath(fmt.Sprintf(stagedNameFormat, copyID, number, hash, suffix))
 }
 
-// ListUnstagedTables returns the elements of infos that the copy has not staged, or whose staged file is no longer intact.
-func (s *Store) ListUnstagedTables(copyID protocol.CopyID, infos []table.Info) ([]table.Info, error) {
-	stagedPaths, err := s.listStagedPaths(copyID)
-	if err != nil {
-		return nil, err
+// loadStagedTable reports whether name is that of a staged table of an empty copy.
+func (s *Store) loadStagedTable(name string) bool {
+	var copyID, number uint64
+	var hash, suffix string
+	if _, err := fmt.Sscanf(name, stagedNameFormat, &copyID, &number, &hash, &suffix); err != nil {
+		return false
 	}
-	return slices.DeleteFunc(slices.Clone(infos), func(info table.Info) bool {
-		path := s.getStagedPath(copyID, info)
-		return slices.Contains(stagedPaths, path) && s.verifyStagedFile(path, info) == nil
-	}), nil
+	info, err := s.options.FS.Stat(s.getPath(name))
+	if err == nil {
+		s.addStagedTable(copyID, hash, stagedTable{path: s.getPath(name), size: info.Size(), isComplete: suffix == completeSuffix})
+	}
+	return err == nil
 }
 
-func (s *Store) verifyStagedFile(path string, info table.Info) error {
-	file, err := s.fileSystem.Open(path)
-	if err != nil {
-		return err
+// addStagedTable keeps the file that has most of the table, and deletes any other.
+func (s *Store) addStagedTable(copyID protocol.CopyID, hash string, added stagedTable) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	obsolete := added
+	if c := s.copies[copyID]; c != nil && c.current.state.Applied.SeqNo == 0 && (added.isVerified || added.size > c.staged[hash].size) {
+		obsolete, c.staged[hash] = c.staged[hash], added
 	}
-	return errors.Join(table.CopyFile(io.Discard, file, &info), file.Close())
+	s.deleteStagedTable(obsolete)
 }
 
-func (s *Store) listStagedPaths(copyID protocol.CopyID) ([]string, error) {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	c := s.copies[copyID]
-	if c == nil {
-		return nil, ErrNotStored
+func (s *Store) deleteStagedTable(staged stagedTable) {
+	if staged.path != "" {
+		s.deleter.addDeletion(deletion{path: staged.path, size: staged.size})
 	}
-	return slices.Clone(c.stagedPaths), nil
 }
 
-// StageTable stores the next info.Size bytes of input, which must have info.Hash.
-func (s *Store) StageTable(copyID protocol.CopyID, info table.Info, input io.Reader) error {
-	w := &runWriter{store: s, copyID: copyID}
-	defer w.discardFiles()
-	if err := w.copyTable(info, input); err != nil {
-		return err
-	}
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	c, path := s.copies[copyID], s.getStagedPath(copyID, info)
-	if c == nil {
-		return ErrNotStored
-	} else if err := s.fileSystem.Rename(s.getTablePath(copyID, w.run.Tables[0].Number), path); err != nil {
-		return err
-	}
-	w.run.Tables, c.stagedPaths = nil, append(c.stagedPaths, path)
-	return syncDirectory(s.fileSystem, s.options.Directory)
-}
-
-// AdoptRun adds a run of another copy, whose tables are staged. They are then no longer staged.
-func (w *TableWriter) AdoptRun(source Run) error {
-	return w.addForeignRun(source, func(last *runWriter, info table.Info) error {
-		info.Number = w.store.lastTableNumber.Add(1)
-		last.run.Tables = append(last.run.Tables, info)
-		return w.store.unstageTable(w.copyID, info)
+// deleteStagedTables deletes those whose hash is not in keptHashes. It requires the store's mutex.
+func (s *Store) deleteStagedTables(c *storedCopy, keptHashes map[string]bool) {
+	maps.DeleteFunc(c.staged, func(hash string, staged stagedTable) bool {
+		if !keptHashes[hash] {
+			s.deleteStagedTable(staged)
+		}
+		return !keptHashes[hash]
 	})
 }
 
-// unstageTable gives a staged file the name of info.Number.
-func (s *Store) unstageTable(copyID protocol.CopyID, info table.Info) error {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	c, path := s.copies[copyID], s.getStagedPath(copyID, info)
-	if c == nil {
+// DiscardStagedTables deletes the copy's staged tables, except for keptTables.
+func (s *Store) DiscardStagedTables(copyID protocol.CopyID, keptTables []table.Info) error {
+	keptHashes := map[string]bool{}
+	for _, info := range keptTables {
+		keptHashes[info.Hash] = true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.copies[copyID] == nil {
 		return ErrNotStored
 	}
-	c.stagedPaths = slices.DeleteFunc(c.stagedPaths, func(staged string) bool { return staged == path })
-	return s.fileSystem.Rename(path, s.getTablePath(copyID, info.Number))
+	s.deleteStagedTables(s.copies[copyID], keptHashes)
+	return nil
 }
 
-// deleteStagedTables requires commitMutex.
-func (s *Store) deleteStagedTables(c *storedCopy) {
-	for _, path := range c.stagedPaths {
-		s.deleter.deleteFile(path)
+// GetStagedSizes returns the number of staged bytes of each table, by its hash.
+func (s *Store) GetStagedSizes(copyID protocol.CopyID) map[string]int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sizes := map[string]int64{}
+	if c := s.copies[copyID]; c != nil {
+		for hash, staged := range c.staged {
+			sizes[hash] = staged.size
+		}
 	}
-	c.stagedPaths = nil
+	return sizes
+}
+
+// takeStagedTable makes the caller the owner of the file, if there is one.
+func (s *Store) takeStagedTable(copyID protocol.CopyID, hash string) (staged stagedTable) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := s.copies[copyID]; c != nil {
+		staged = c.staged[hash]
+		delete(c.staged, hash)
+	}
+	return staged
+}
+
+// StageTable stores a table of which the first stagedSize bytes are staged, and input has the rest. It calls
+// throttle while it reads staged bytes. After an error it keeps what it has, unless that fails its hash or cannot be read.
+func (s *Store) StageTable(copyID protocol.CopyID, info table.Info, stagedSize int64, input io.Reader, throttle func(size int) error) (err error) {
+	previous := s.takeStagedTable(copyID, info.Hash)
+	prefix := &stagedReader{throttle: throttle}
+	defer func() {
+		if prefix.hasFailed || errors.Is(err, table.ErrHashMismatch) {
+			s.deleteStagedTable(previous)
+		} else {
+			s.addStagedTable(copyID, info.Hash, previous)
+		}
+	}()
+	if stagedSize == 0 {
+		return s.writeStagedTable(copyID, info, input)
+	} else if stagedSize != previous.size {
+		return errNotStaged
+	} else if previous.isVerified {
+		return nil
+	}
+	file, err := s.options.FS.Open(previous.path)
+	if prefix.hasFailed = err != nil; err != nil {
+		return err
+	}
+	defer file.Close()
+	prefix.file = io.NewSectionReader(file, 0, stagedSize)
+	if previous.isComplete {
+		err = table.CopyFile(io.Discard, prefix, &info)
+		previous.isVerified = err == nil
+		return err
+	}
+	// The fsync of a partial file may have failed, so its bytes are written again.
+	return s.writeStagedTable(copyID, info, io.MultiReader(prefix, input))
+}
+
+// stagedReader tells the errors of a staged file from those of the transfer.
+type stagedReader struct {
+	file      io.Reader
+	throttle  func(size int) error
+	hasFailed bool
+}
+
+func (r *stagedReader) Read(buffer []byte) (int, error) {
+	size, err := r.file.Read(buffer)
+	if r.hasFailed = err != nil && !errors.Is(err, io.EOF); err != nil {
+		return size, err
+	}
+	return size, r.throttle(size)
+}
+
+func (s *Store) writeStagedTable(copyID protocol.CopyID, info table.Info, input io.Reader) error {
+	number := s.lastTableNumber.Add(1)
+	partialPath, completePath := s.getStagedPath(copyID, number, info.Hash, partialSuffix), s.getStagedPath(copyID, number, info.Hash, completeSuffix)
+	file, err := s.createTableFile(partialPath)
+	if err != nil {
+		return err
+	}
+	if err = table.CopyFile(file, input, &info); err == nil {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = s.fileSystem.Rename(partialPath, completePath)
+	}
+	if err == nil {
+		s.addStagedTable(copyID, info.Hash, stagedTable{path: completePath, size: info.Size, isComplete: true, isVerified: true})
+		return syncDirectory(s.fileSystem, s.options.Directory)
+	} else if errors.Is(err, table.ErrHashMismatch) || IsDiskFull(err) || !s.loadStagedTable(s.options.FS.PathBase(partialPath)) {
+		s.deleter.deleteNow(partialPath)
+	}
+	return err
+}
+
+// AdoptRun adds a run of another copy, whose tables StageTable has completed. They are then no longer staged.
+func (w *TableWriter) AdoptRun(source Run) error {
+	s, last := w.store, w.runs[len(w.runs)-1]
+	last.run, w.hasCopiedTables = source, true
+	last.run.Tables = nil
+	for _, info := range source.Tables {
+		staged, err := s.takeStagedTable(w.copyID, info.Hash), errNotStaged
+		if info.Number = s.lastTableNumber.Add(1); staged.isVerified {
+			err = s.fileSystem.Rename(staged.path, s.getTablePath(w.copyID, info.Number))
+		}
+		if err != nil {
+			s.deleteStagedTable(staged)
+			return err
+		}
+		last.run.Tables = append(last.run.Tables, info)
+	}
+	return w.EndRun(source.LastSeqNo)
 }

@@ -177,12 +177,22 @@ func openReader(fileSystem vfs.FS, path string, access vfs.OpenOption, options s
 
 // CopyTo writes the table's file to output. It ends with ErrHashMismatch if that is corrupted.
 func (t *Table) CopyTo(output io.Writer) error {
+	return t.CopyFrom(0, output)
+}
+
+// CopyFrom is CopyTo for the bytes from offset on. Unless offset is zero, only their receiver can check the hash.
+func (t *Table) CopyFrom(offset int64, output io.Writer) error {
 	file, err := t.cache.fileSystem.Open(t.Path, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := CopyFile(output, io.NewSectionReader(file, 0, t.Size), &t.Info); err != nil {
+	if input := io.NewSectionReader(file, offset, t.Size-offset); offset == 0 {
+		err = CopyFile(output, input, &t.Info)
+	} else {
+		_, err = io.CopyN(output, input, input.Size())
+	}
+	if err != nil {
 		return fmt.Errorf("table %s: %w", t.Path, err)
 	}
 	return nil
@@ -198,7 +208,8 @@ type checkedReader struct {
 func (r *checkedReader) Read(buffer []byte) (int, error) {
 	size, err := r.input.Read(buffer)
 	_, _ = r.hasher.Write(buffer[:size]) // A hasher never fails.
-	if (errors.Is(err, io.EOF) || r.input.N == 0) && formatHash(r.hasher) != r.info.Hash {
+	isEnd := err == io.EOF               //nolint:errorlint // An error that wraps io.EOF is that of a closed connection, and says nothing about the file.
+	if (isEnd || r.input.N == 0) && formatHash(r.hasher) != r.info.Hash {
 		return 0, fmt.Errorf("%w: expected Size=%d and Hash=%s", ErrHashMismatch, r.info.Size, r.info.Hash)
 	}
 	return size, err

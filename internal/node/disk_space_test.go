@@ -1,0 +1,42 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/engine"
+	enginestorage "syncset/internal/engine/storage"
+)
+
+func TestStagedTablesSurviveAnOldStateButNotAFullDisk(t *testing.T) {
+	const shardID, copyID = 1, 2
+	opened, _, err := engine.Open(engine.Options{Directory: "engine", FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	opened.CreateCopy(shardID, copyID)
+	tables := []engine.TableInfo{{Hash: strings.Repeat("ab", 16), Size: 2 << 20}}
+	if _, err := opened.ListUnstagedTables(copyID, &engine.Manifest{Runs: []enginestorage.Run{{Tables: tables}}}); err != nil {
+		t.Fatal(err)
+	}
+	errInterrupted := errors.New("the transfer is interrupted")
+	input := io.MultiReader(strings.NewReader(strings.Repeat("x", 1<<20)), iotest.ErrReader(errInterrupted))
+	if err := opened.StageTable(copyID, tables[0], input); !errors.Is(err, errInterrupted) {
+		t.Fatalf("err=%v, expected %v", err, errInterrupted)
+	}
+	s := &storage{environment: newTestEnvironment(t), engine: opened}
+	for _, isDiskFull := range []bool{false, true} {
+		s.health.isDiskFull.Store(isDiskFull)
+		s.discardUnneededTables(&cluster.State{}, copyID)
+		if stagedSize := opened.GetStagedSizes(copyID).GetTotal(); (stagedSize == 0) != isDiskFull {
+			t.Errorf("isDiskFull=%t: stagedSize=%d, expected zero only on a full disk", isDiskFull, stagedSize)
+		}
+	}
+}
