@@ -8,8 +8,9 @@ import (
 )
 
 // commitRecordDelay is how long a committed seq_no waits for an append of its copy to carry it, and
-// then how long its own record waits for a batch.
-const commitRecordDelay = 100 * time.Millisecond
+// then how long its own record waits for a batch. With the primary's CheckpointDelay and a sync, both must fit in the
+// 250 ms that docs/guarantees.md states.
+const commitRecordDelay = 80 * time.Millisecond
 
 // commitState requires Log.mutex.
 type commitState struct {
@@ -30,13 +31,6 @@ func (l *Log) MarkCommitted(copyID protocol.CopyID, seqNo uint64) {
 		l.commits.isTimerSet = true
 		time.AfterFunc(commitRecordDelay, l.bufferCommitRecords)
 	}
-}
-
-// AppendCommitRecord is MarkCommitted without a delay: the next Sync makes the mark durable. It never blocks.
-func (l *Log) AppendCommitRecord(copyID protocol.CopyID, seqNo uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.bufferCommitRecord(copyID, seqNo)
 }
 
 // bufferCommitRecord adds no record if an earlier one or the engine covers seqNo. It requires l.mutex.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 )
@@ -180,7 +181,7 @@ func (c *checker) checkResults(completed *operation) {
 			}
 			previousSeqNo = seqNo
 		}
-		if seqNo := request.WriteResults[i].SeqNo; seqNo != 0 && !history.hadNoReplica &&
+		if seqNo := request.WriteResults[i].SeqNo; seqNo != 0 && !history.hadNoReplica && !c.state.HasVersion(cluster.VersionOneRound) &&
 			(seqNo > history.acknowledgedSeqNo || record.attemptTerm > history.acknowledgedTerm) {
 			history.acknowledgedSeqNo, history.acknowledgedTerm = max(history.acknowledgedSeqNo, seqNo), max(history.acknowledgedTerm, record.attemptTerm)
 			c.checkVerifiedMembers(c.state.GetShard(request.Shard))

@@ -11,7 +11,7 @@ import (
 )
 
 // lazyMarkDelay is how long the log takes at most to mark an applied entry as committed.
-const lazyMarkDelay = 200 * time.Millisecond
+const lazyMarkDelay = 160 * time.Millisecond
 
 // acknowledgedWrite identifies a write on every branch of one control plane.
 type acknowledgedWrite struct {

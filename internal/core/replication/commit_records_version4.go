@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -53,7 +54,7 @@ func (c *shardCopy) logCommitRecord(seqNo uint64) {
 // which defersApplying must prevent. It also excludes a shard without replicas, which no other copy can continue. There,
 // a stop between the rounds would flush the write, and no copy would have its request id for the retry.
 func (p *primary) needsCommitRecords() bool {
-	return !p.config.IsRestoring && (p.config.TargetCopyCount > 1 || len(p.followers) > 0)
+	return !p.manager.state.HasVersion(cluster.VersionOneRound) && !p.config.IsRestoring && (p.config.TargetCopyCount > 1 || len(p.followers) > 0)
 }
 
 // advanceRecordedCheckpoint logs the primary's own commit record, and raises recordedCheckpoint to what

@@ -1,0 +1,116 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"syncset/internal/quarantine"
+	"syncset/internal/testutil"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+const unprovenWarning = "The quarantine holds unproven writes"
+
+// startWithUnprovenWrite returns a cluster whose node holder has quarantined the document "unproven". Only holder had
+// logged it when all nodes crashed, and the two others restarted first.
+func startWithUnprovenWrite(t *testing.T) (f *fixture, holder *devcluster.Process) {
+	f = startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}, 1, 2)
+	f.RequireEqualCopies()
+	holder, replicas := f.RequireCopies("scans", 0)
+	controller := f.GetControllers()[0]
+	controller.Kill()
+	f.RequireNoError(errors.Join(replicas[0].Pause(), replicas[1].Pause()))
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		if err := f.RequireClient(holder).SendJSON(ctx, http.MethodPut, "/scans/_doc/unproven?timeout=200ms", map[string]int{"n": 1}, nil); err == nil {
+			t.Fatal("a write was acknowledged without any replica")
+		}
+		return findInFiles(filepath.Join(holder.DataDirectory, "log"), "unproven")
+	})
+	devcluster.KillAll(f.GetNodes()...)
+	f.RequireNoError(devcluster.StartAll(controller, replicas[0], replicas[1]))
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		return f.RequireClient(replicas[0]).SendJSON(ctx, http.MethodPut, "/scans/_doc/later", map[string]int{}, nil)
+	})
+	f.RequireNoError(holder.Start())
+	f.RequireGreen()
+	f.waitForReport(unprovenWarning, "shard ids: 1 on "+holder.Name, "No problems")
+	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/unproven", "")
+	f.RequireNoError(findInFiles(filepath.Join(holder.DataDirectory, quarantine.DirectoryName), "unproven"))
+	return f, holder
+}
+
+// findInFiles returns nil if a file in directory contains text.
+func findInFiles(directory, text string) error {
+	paths, _ := filepath.Glob(filepath.Join(directory, "*")) // The pattern is valid.
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err == nil && strings.Contains(string(content), text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("no file in %s contains %q", directory, text)
+}
+
+func (f *fixture) checkQuarantineIsEmpty(holder *devcluster.Process) error {
+	paths, _ := filepath.Glob(filepath.Join(holder.DataDirectory, quarantine.DirectoryName, "*")) // The pattern is valid.
+	if report, err := f.runOnNode("status"); len(paths) > 0 || err != nil || strings.Contains(report, unprovenWarning) {
+		return fmt.Errorf("the quarantine has the files %q, and status returns err=%v and:\n%s", paths, err, report)
+	}
+	return nil
+}
+
+func TestUnprovenWriteIsReportedSalvagedAndDiscarded(t *testing.T) {
+	f, holder := startWithUnprovenWrite(t)
+	testcluster.WaitUntil(t, func(context.Context) error {
+		return findInFiles(filepath.Dir(holder.LogPath), "the quarantine holds writes")
+	})
+	response, err := http.Get(holder.URL + "/metrics")
+	f.RequireNoError(err)
+	defer response.Body.Close()
+	if metrics, _ := io.ReadAll(response.Body); !regexp.MustCompile(`quarantine_unproven_writes\S* [1-9]`).Match(metrics) {
+		t.Errorf("the metrics of %s lack its unproven writes:\n%s", holder.Name, metrics)
+	}
+
+	f.RequireNoError(holder.Stop())
+	f.requireRefusal("node ["+holder.Name+"]", "discard-quarantine", "--timeout", "5s")
+	outputPath := filepath.Join(t.TempDir(), "salvaged.jsonl")
+	_, err = f.runCommand("salvage", "--shard-id", "1", "--data-dir", holder.DataDirectory, "--output", outputPath)
+	f.RequireNoError(errors.Join(err, holder.Start()))
+	f.RequireGreen()
+	f.waitForReport(unprovenWarning)
+	f.requireRefusal("rejected", "import", "--index", "scans", outputPath)
+	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/unproven", "")
+	f.requireSuccess("import", "--index", "scans", "--keep-existing", outputPath)
+	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/unproven", "")
+
+	f.requireSuccess("discard-quarantine", "--shard-id", "2")
+	f.waitForReport(unprovenWarning)
+	f.requireSuccess("discard-quarantine")
+	f.RequireNoError(f.checkQuarantineIsEmpty(holder))
+	f.requireDocuments()
+}
+
+func TestForceMergeErasesTheQuarantine(t *testing.T) {
+	f, holder := startWithUnprovenWrite(t)
+	if body := f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", ""); !strings.Contains(string(body), `"failed":0`) {
+		t.Fatalf("_forcemerge returned %s, expected no failure", body)
+	}
+	if err := f.checkQuarantineIsEmpty(holder); err != nil {
+		t.Fatalf("quarantine violated: %v", err)
+	}
+}
+
+func TestIndexDeletionRemovesTheQuarantine(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f, holder := startWithUnprovenWrite(t)
+	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+	testcluster.WaitUntil(t, func(context.Context) error { return f.checkQuarantineIsEmpty(holder) })
+}
