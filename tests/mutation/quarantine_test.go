@@ -1,0 +1,83 @@
+package mutation
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+const (
+	quarantineSource      = "replication/quarantine.go"
+	suffixReviewSource    = "suffix/review.go"
+	quarantineStoreSource = "../quarantine/store.go"
+)
+
+var quarantineViolationPattern = regexp.MustCompile(`quarantine violated.*`)
+
+func init() {
+	mutations = append(mutations, []mutation{
+		{name: "truncate without a quarantine", patches: []patch{
+			{quarantineSource, "if !c.saveSuffix(seqNo, false) {", "if false {"},
+		}},
+		{name: "truncate before the quarantine is synced", patches: []patch{
+			{quarantineSource, "StartQuarantine(q.job)\n\treturn false", "StartQuarantine(q.job)\n\treturn true"},
+		}},
+		{name: "drop a copy without a quarantine", patches: []patch{
+			{"replication/configuration.go", "if !c.saveBeforeDrop() {", "if false {"},
+		}},
+		{name: "drop a copy before the quarantine is synced", scenario: "quarantine_before_drop", patches: []patch{
+			{quarantineSource, "&& c.saveSuffix(", "&& (c.saveSuffix("}, {quarantineSource, "isInPrimaryLog || c.isLossAccepted())", "isInPrimaryLog || c.isLossAccepted()) || true)"},
+		}},
+		{name: "take the suffix of every dropped copy for routine", scenario: "quarantine_before_drop", patches: []patch{
+			{quarantineSource, "= !reply.HasMissingWrites,", "= true,"},
+		}},
+		{name: "take no suffix for unproven", seedStep: forkSeedStep, patches: []patch{
+			{suffixReviewSource, "shard.GetUnverifiedTerm() > term", "false"},
+		}},
+		{name: "take every suffix for unproven", patches: []patch{
+			{suffixReviewSource, "shard.GetUnverifiedTerm() > term", "true"},
+		}},
+		{name: "record no unverified promotion", scenario: "quarantine_after_two_old_disks", patches: []patch{
+			{promotionSource, "if !isVerified {", "if !isVerified && false {"},
+		}},
+		{name: "evict unproven suffixes", scenario: "quarantine_after_two_old_disks", patches: []patch{
+			{suffixReviewSource, "return h.Class == Routine", "return h.Class != Pending"},
+		}},
+		{name: "skip the second round before finalize-upgrade", patches: []patch{
+			{commitRecordSource, "!p.manager.state.HasVersion(cluster.VersionOneRound)", "!p.manager.state.HasVersion(cluster.Version4)"},
+		}},
+	}...)
+}
+
+// quarantineFileMutations are detected by the tests of packagePath that match testPattern.
+var quarantineFileMutations = map[string]struct {
+	patch
+	packagePath, testPattern string
+}{
+	"skip the sync of the file":      {patch{"../quarantine/files.go", "created.Sync(), ", ""}, "internal/quarantine", "PowerCut"},
+	"skip the sync of its directory": {patch{quarantineStoreSource, "writes.Wait(), s.syncDirectory(s.path), ", "writes.Wait(), "}, "internal/quarantine", "PowerCut"},
+	"skip the sync of its parent":    {patch{quarantineStoreSource, ", s.syncDirectory(s.fileSystem.PathDir(s.path))", ""}, "internal/quarantine", "PowerCut"},
+	"evict files of any class":       {patch{quarantineStoreSource, "older.IsEvictable() && ", ""}, "internal/quarantine", "Evicted"},
+	"keep expired entries":           {patch{suffixReviewSource, "return h.Class != Pending && ", "return false && "}, "internal/quarantine", "Expire"},
+	"skip the files in an erasure":   {patch{"../httpapi/monitoring/erasure.go", "slices.Collect(maps.Keys(e.mergeSeqNos))", "slices.Collect(maps.Keys(e.mergeSeqNos))[:0]"}, "tests/operations", "ForceMergeErasesTheQuarantine"},
+}
+
+func TestQuarantineFileMutationsAreDetected(t *testing.T) {
+	for name, m := range quarantineFileMutations {
+		t.Run(name, func(t *testing.T) {
+			overlayPath := writeOverlay(t, []patch{m.patch})
+			if os.Getenv(enablingVariable) == "" {
+				t.Skipf("the patch applies; set %s=1 to build and run it", enablingVariable)
+			}
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "../../"+m.packagePath, "-run", m.testPattern)
+			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath) // A test's own build of the binary needs it too.
+			output, err := command.CombinedOutput()
+			violation := quarantineViolationPattern.Find(output)
+			if err == nil || violation == nil {
+				t.Fatalf("the tests report no violation (exit: %v):\n%s", err, output)
+			}
+			t.Logf("%s", violation)
+		})
+	}
+}
