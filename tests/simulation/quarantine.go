@@ -13,6 +13,8 @@ import (
 // lazyMarkDelay is how long the log takes at most to mark an applied entry as committed.
 const lazyMarkDelay = 160 * time.Millisecond
 
+var classNames = [...]string{suffix.Pending: "pending", suffix.Routine: "routine", suffix.Unproven: "unproven"}
+
 // acknowledgedWrite identifies a write on every branch of one control plane.
 type acknowledgedWrite struct {
 	shard    protocol.ShardID
@@ -79,7 +81,7 @@ func (c *checker) checkClass(saved *suffix.Suffix) {
 	if saved.Class == suffix.Unproven && history.unverifiedPromotionTerm <= saved.First.Term && history.loss.epoch == 0 && c.state.GetRecoveryID() == 0 {
 		reportViolation("P1", "the suffix of copy %d from %s is unproven, although only verified members have led since", saved.Copy, saved.First)
 	}
-	c.world.countEvent(map[suffix.Class]string{suffix.Routine: "routine suffix", suffix.Unproven: "unproven suffix"}[saved.Class])
+	c.world.countEvent(classNames[saved.Class] + " suffix")
 	for i := range saved.Entries {
 		position := saved.Entries[i].Position
 		if !c.acknowledgedWrites[acknowledgedWrite{saved.Shard, position}] || position.Term < shard.HistoryId || !c.isLostWrite(shard, position) {
