@@ -45,6 +45,11 @@ func openQuarantine(env environment) (*quarantineService, error) {
 	return &quarantineService{environment: env, store: store, wakeup: make(chan struct{}, 1)}, nil
 }
 
+// MarkCommitted implements dataplane.Storage. A marked entry raises an alarm where an unmarked one would be quarantined.
+func (s *storage) MarkCommitted(copyID protocol.CopyID, seqNo uint64) {
+	s.log.MarkCommitted(copyID, seqNo)
+}
+
 // StartQuarantine implements dataplane.Storage.
 func (s *storage) StartQuarantine(job *replication.QuarantineJob) {
 	q := s.quarantine

@@ -45,10 +45,11 @@ type nodeProcess struct {
 	// wakeTime is the earliest pending wake-up on the process's clock, or zero.
 	wakeTime                    time.Duration
 	isFlushScheduled, isSyncing bool
-	isMarkScheduled             bool
 	// The next fsync covers requestedBatch, which ends with record number requestedRecordCount.
 	requestedBatch       uint64
 	requestedRecordCount int
+	// pendingMarks has the seq_nos that MarkCommitted has not made durable yet, or is nil.
+	pendingMarks map[*storedCopy]uint64
 }
 
 func (w *world) addNode(name, rack string) {

@@ -21,21 +21,24 @@ type acknowledgedWrite struct {
 	position protocol.Position
 }
 
-// scheduleLazyMarks follows each Apply.
-func (p *nodeProcess) scheduleLazyMarks() {
-	if p.isMarkScheduled {
+// MarkCommitted makes all pending marks durable lazyMarkDelay after the first, or once a stalled disk has resumed.
+func (p *nodeProcess) MarkCommitted(copyID protocol.CopyID, seqNo uint64) {
+	if p.pendingMarks == nil {
+		p.pendingMarks = map[*storedCopy]uint64{}
+		p.scheduleEvent(lazyMarkDelay, p.syncMarks)
+	}
+	p.pendingMarks[p.disk.findCopy(copyID)] = seqNo
+}
+
+func (p *nodeProcess) syncMarks() {
+	if p.node.isDiskStalled {
+		p.scheduleEvent(stallPollInterval, p.syncMarks)
 		return
 	}
-	p.isMarkScheduled = true
-	p.scheduleEvent(lazyMarkDelay, func() {
-		if p.isMarkScheduled = false; p.node.isDiskStalled {
-			p.scheduleLazyMarks()
-			return
-		}
-		for _, stored := range p.disk.copies {
-			stored.committed = max(stored.committed, stored.engine.applied.SeqNo)
-		}
-	})
+	for stored, seqNo := range p.pendingMarks {
+		stored.committed = max(stored.committed, seqNo)
+	}
+	p.pendingMarks = nil
 }
 
 // StartQuarantine saves the suffix when the disk has finished, and never while it is stalled or full.
@@ -140,7 +143,7 @@ func (c *checker) checkTruncatedEntries(p *nodeProcess, stored *storedCopy, firs
 // checkDroppedEntries exempts the entries that the copy knows to be committed, which checkForkedDrop covers, and a log that ends
 // in the primary's term.
 func (c *checker) checkDroppedEntries(p *nodeProcess, stored *storedCopy) {
-	entries := p.disk.listLoggedEntries(stored, max(stored.committed, stored.engine.applied.SeqNo))
+	entries := p.disk.listLoggedEntries(stored, max(stored.committed, stored.engine.applied.SeqNo, p.pendingMarks[stored]))
 	if shard := p.state.GetShard(stored.shard); len(entries) > 0 && entries[len(entries)-1].Term < shard.GetPrimaryTerm() {
 		c.checkDiscardedEntries(p, stored, entries)
 	}

@@ -102,7 +102,7 @@ func (p *nodeProcess) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 	}
 	p.world.checker.checkWholeGroups(stored, entries)
 	checkDocumentCount(stored)
-	p.scheduleLazyMarks()
+	p.MarkCommitted(copyID, stored.engine.applied.SeqNo)
 }
 
 func (p *nodeProcess) GetSummary(copyID protocol.CopyID) partition.Summary {

@@ -119,6 +119,7 @@ func (c *shardCopy) applyCommitted() {
 	}
 	if c.partialLog != nil {
 		c.partialLog.AppendCommitted(entries)
+		c.manager.effects.MarkCommitted(c.id, through)
 	} else {
 		c.manager.effects.Apply(c.id, entries)
 		c.history.recordEntries(entries, c.manager.now, &c.manager.options)

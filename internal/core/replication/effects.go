@@ -40,7 +40,9 @@ type Storage interface {
 	// CreateLogCopy creates a copy without an engine, whose log begins after start.Last and is never trimmed.
 	CreateLogCopy(shard protocol.ShardID, copyID protocol.CopyID, start lineage.Lineage)
 	DropCopy(copyID protocol.CopyID)
-	// Apply makes committed entries visible to all later lookups and reads.
+	// MarkCommitted records in the log soon, and without a SyncLog, that the copy's durable entries through seqNo are final.
+	MarkCommitted(copyID protocol.CopyID, seqNo uint64)
+	// Apply makes committed entries visible to all later lookups and reads. It includes MarkCommitted.
 	Apply(copyID protocol.CopyID, entries []protocol.Entry)
 	// GetSummary describes the copy after all applied entries. The caller may modify the result.
 	GetSummary(copyID protocol.CopyID) partition.Summary
