@@ -170,7 +170,7 @@ func (c *checker) findProcess(node protocol.NodeID, incarnation uint64) *nodePro
 }
 
 // checkVerifiedMembers verifies that the primary, and every member that could be promoted alone,
-// durably holds all committed entries, and a commit record for the acknowledged ones. Those of a snapshot count from the end of its restore.
+// durably holds all committed entries, and at cluster version 4 a commit record for the acknowledged ones. Those of a snapshot count from the end of its restore.
 func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 	history := c.getHistory(shard.GetId())
 	if len(history.committed) == 0 || history.isSuspended || shard.GetIsRestoring() {
@@ -186,7 +186,7 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 			reportViolation("P1", "copy %d on node %s is a verified member in term %d and lacks committed entry %s",
 				member.Id, p.node.name, shard.PrimaryTerm, last)
 		} else if recordedSeqNo := max(stored.committed, stored.flushed.applied.SeqNo); recordedSeqNo < history.acknowledgedSeqNo &&
-			history.requiresCommitRecords() {
+			history.requiresCommitRecords() && !c.state.HasVersion(cluster.VersionOneRound) {
 			reportViolation("P7", "copy %d on node %s is a verified member in term %d with a commit record for seq_no=%d, below acknowledgedSeqNo=%d",
 				member.Id, p.node.name, shard.PrimaryTerm, recordedSeqNo, history.acknowledgedSeqNo)
 		}
