@@ -3,7 +3,9 @@ package replication
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -90,5 +92,25 @@ func TestConflictWaitsForTheCommitRecordOfAWriteFromBeforeTheFirstReplica(t *tes
 	}
 	if len(f.replies) != 2 || f.replies[1].WriteResults[0].Outcome != protocol.OutcomeConflict {
 		t.Errorf("replies=%+v, expected a conflict as the second", f.replies)
+	}
+}
+
+// The need for the record also ends when an addition is abandoned.
+func TestFollowerThatFailedForLackOfACommitRecordIsProbedOnceNoneIsNeeded(t *testing.T) {
+	f := newFixtureWithCommittedWrite()
+	f.completeSync()
+	f.HandlePeerDown(3)
+	f.Flush()
+	f.deliverMemberReply(0)
+	f.ApplyState(buildStateOfThreeNodes(1, func(d *protocol.StateDelta) { d.ClusterVersion = cluster.VersionOneRound }), 1, nil, true)
+	f.advanceClock(time.Millisecond)
+	if f.appends = nil; !f.primaries[1].findFollower(3).hasFailed {
+		t.Fatal("the member has recovered without a commit record")
+	}
+	if f.advanceClock(f.options.RetryInterval); len(f.appends) == 0 || !f.appends[0].NeedsReply {
+		t.Fatalf("appends=%+v, expected a probe", f.appends)
+	}
+	if f.deliverMemberReply(0); f.primaries[1].findFollower(3).hasFailed {
+		t.Error("the member still counts as failed")
 	}
 }

@@ -91,9 +91,9 @@ func (f *follower) isStreaming() bool {
 }
 
 // isOutstanding reports whether the primary waits for a reply. After a late refusal, inFlight can hold entries
-// below localCheckpoint, and only a reply frees their part of the window.
+// below localCheckpoint, and only a reply frees their part of the window. Likewise only a reply ends a failure.
 func (f *follower) isOutstanding() bool {
-	return f.mode != modeStreaming || f.localCheckpoint < f.primary.log.getLast().SeqNo ||
+	return f.mode != modeStreaming || f.hasFailed || f.localCheckpoint < f.primary.log.getLast().SeqNo ||
 		f.confirmedRound < f.requestedRound || len(f.inFlight) > 0 || f.hasPendingRecord()
 }
 
