@@ -17,6 +17,7 @@ import (
 	"syncset/internal/datadir"
 	"syncset/internal/quarantine"
 	"syncset/internal/service"
+	"syncset/internal/wal"
 )
 
 // quarantineInterval separates the attempts to save a suffix, and the checks for obsolete ones.
@@ -43,6 +44,17 @@ func openQuarantine(env environment) (*quarantineService, error) {
 		return nil, fmt.Errorf("open the quarantine: %w", err)
 	}
 	return &quarantineService{environment: env, store: store, wakeup: make(chan struct{}, 1)}, nil
+}
+
+// saveTornEntries implements wal.Options.SaveTornEntries.
+func (q *quarantineService) saveTornEntries(torn []wal.TornEntries) error {
+	var suffixes []*suffix.Suffix
+	for _, cut := range torn {
+		if saved := suffix.New(cut.Shard, cut.Copy, cut.Entries); saved != nil {
+			suffixes = append(suffixes, saved)
+		}
+	}
+	return q.store.Save(suffixes)
 }
 
 // MarkCommitted implements dataplane.Storage. A marked entry raises an alarm where an unmarked one would be quarantined.

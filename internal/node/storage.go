@@ -157,7 +157,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.hasLogOfFormat(versionLogRange), ExpectsSyncMarker: s.directory.hasLogOfFormat(versionSyncMarker),
-		HasLazyMarker: s.directory.hasLogOfFormat(versionLazyMarker), IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
+		HasLazyMarker: s.directory.hasLogOfFormat(versionLazyMarker), IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(), SaveTornEntries: s.quarantine.saveTornEntries,
 		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush, SavePosition: s.loadStartStamp,
 	}, flushed)
 	if err != nil {

@@ -16,6 +16,8 @@ type loadedLog struct {
 	segmentsBeforeGap []*segment
 	// shards has every copy that any readable record names.
 	shards map[protocol.CopyID]protocol.ShardID
+	// saveTornEntries is Options.SaveTornEntries.
+	saveTornEntries func([]TornEntries) error
 }
 
 func (l *loadedLog) addGap() {
@@ -27,7 +29,7 @@ func (l *loadedLog) addGap() {
 
 // loadLog indexes all segments. It scans only those without a usable index file. It extends
 // bounds to the records that it keeps of the newest segment.
-func (d directory) loadLog(flushed map[protocol.CopyID]uint64, bounds *logBounds) (*loadedLog, error) {
+func (d directory) loadLog(flushed map[protocol.CopyID]uint64, bounds *logBounds, saveTornEntries func([]TornEntries) error) (*loadedLog, error) {
 	required := bounds.segmentRange
 	generations, err := d.listGenerations(segmentSuffix)
 	if err != nil {
@@ -36,7 +38,7 @@ func (d directory) loadLog(flushed map[protocol.CopyID]uint64, bounds *logBounds
 	if generations, err = d.removeEmptySegments(generations, required); err != nil {
 		return nil, err
 	}
-	loaded := &loadedLog{shards: map[protocol.CopyID]protocol.ShardID{}}
+	loaded := &loadedLog{shards: map[protocol.CopyID]protocol.ShardID{}, saveTornEntries: saveTornEntries}
 	var lastSequenceNumber uint64
 	for index, generation := range generations {
 		if index > 0 && generation>>32 != lastSequenceNumber+1 || index == 0 && !required.isEmpty() && generation>>32 > required.first {
@@ -110,7 +112,7 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 
 	data, records, err := d.scanFile(generation, segmentSuffix)
 	if err == nil && isNewest {
-		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, data, records))
+		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, data, records), loaded.saveTornEntries)
 		bounds.generation, bounds.syncedSize = generation, uint64(records[len(records)-1].offset)
 		fileSize = int64(getEndOffset(records))
 		current.fileSize = fileSize

@@ -60,6 +60,9 @@ type Options struct {
 	AssignedCopies map[protocol.CopyID]protocol.ShardID
 	// SavePosition, which may be nil, gets the end of the log during Open. isKnown is false if synced records are lost. See position.go.
 	SavePosition func(position uint64, isKnown bool) error
+	// SaveTornEntries, unless nil, must make its argument durable. Open calls it before it cuts readable records from
+	// a torn batch. If it fails, Open fails and leaves those records in the log.
+	SaveTornEntries func([]TornEntries) error
 	// OnSynced reports that all appends before Sync(batch) are durable and readable.
 	OnSynced func(batch uint64)
 	// OnFailure reports the first failed write or fsync. The log writes nothing afterwards.

@@ -83,7 +83,7 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 	if err := errors.Join(err, l.directory.removeTemporaryFile()); err != nil {
 		return nil, err
 	}
-	loaded, err := l.directory.loadLog(flushed, bounds)
+	loaded, err := l.directory.loadLog(flushed, bounds, l.options.SaveTornEntries)
 	if err != nil {
 		return nil, err
 	}

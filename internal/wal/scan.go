@@ -82,7 +82,7 @@ func hasEndRecord(records []scannedRecord) bool {
 // closeNewestSegment replaces a segment by a copy that ends with an end record instead of a torn tail, and
 // returns its records. It writes a new file for two reasons: the last block of the old one can hold
 // acknowledged writes, and after a failed fsync the page cache can hold pages that the disk lacks.
-func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord, syncedSize int) ([]scannedRecord, error) {
+func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord, syncedSize int, saveTorn func([]TornEntries) error) ([]scannedRecord, error) {
 	// A segment's size is synced before its first batch, and includes the end record. No power loss shortens it.
 	if minSize := getEndOffset(scanned) + endRecordSize; len(scanned) > 0 && !hasEndRecord(scanned) && len(data) < minSize {
 		syncedSize = max(syncedSize, minSize)
@@ -92,6 +92,9 @@ func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []
 		records = append(slices.Clip(records), newEndRecord(getEndOffset(records), 0))
 	}
 	end := &records[len(records)-1]
+	if err := saveTornEntries(data, scanned, end.offset, saveTorn); err != nil {
+		return records, err
+	}
 	data = append(data, make([]byte, max(end.offset-len(data), 0))...) // The file may have been truncated.
 	data = appendRecord(data[:end.offset], end.recordHeader, nil)
 	sealRecord(data[end.offset:], &end.recordHeader, generation, end.offset, end.offset)
