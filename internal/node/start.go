@@ -35,6 +35,7 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	loadFinalCheckpoints(&options, recovered)
 	n, err := newNode(env, directory.identity.NodeID, endpoint, s)
 	if err != nil {
 		return nil, err

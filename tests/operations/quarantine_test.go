@@ -20,9 +20,9 @@ import (
 
 const unprovenWarning = "The quarantine holds unproven writes"
 
-// startWithUnprovenWrite returns a cluster whose node holder has quarantined the document "unproven". Only holder had
-// logged it when all nodes crashed, and the two others restarted first.
-func startWithUnprovenWrite(t *testing.T) (f *fixture, holder *devcluster.Process) {
+// startWithQuarantinedWrite returns a cluster whose node holder has quarantined the document "unproven". Only holder had
+// logged it when the two others crashed. It then crashed too or, with isOrderly, was stopped, and restarted last.
+func startWithQuarantinedWrite(t *testing.T, isOrderly bool) (f *fixture, holder *devcluster.Process) {
 	f = startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}, 1, 2)
 	f.RequireEqualCopies()
 	holder, replicas := f.RequireCopies("scans", 0)
@@ -35,16 +35,24 @@ func startWithUnprovenWrite(t *testing.T) (f *fixture, holder *devcluster.Proces
 		}
 		return findInFiles(filepath.Join(holder.DataDirectory, "log"), "unproven")
 	})
-	devcluster.KillAll(f.GetNodes()...)
+	if devcluster.KillAll(replicas...); isOrderly {
+		f.RequireNoError(holder.Stop())
+	}
+	holder.Kill()
 	f.RequireNoError(devcluster.StartAll(controller, replicas[0], replicas[1]))
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		return f.RequireClient(replicas[0]).SendJSON(ctx, http.MethodPut, "/scans/_doc/later", map[string]int{}, nil)
 	})
 	f.RequireNoError(holder.Start())
 	f.RequireGreen()
-	f.waitForReport(unprovenWarning, "shard ids: 1 on "+holder.Name, "No problems")
 	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/unproven", "")
 	f.RequireNoError(findInFiles(filepath.Join(holder.DataDirectory, quarantine.DirectoryName), "unproven"))
+	return f, holder
+}
+
+func startWithUnprovenWrite(t *testing.T) (f *fixture, holder *devcluster.Process) {
+	f, holder = startWithQuarantinedWrite(t, false)
+	f.waitForReport(unprovenWarning, "shard ids: 1 on "+holder.Name, "No problems")
 	return f, holder
 }
 
@@ -113,4 +121,11 @@ func TestIndexDeletionRemovesTheQuarantine(t *testing.T) {
 	f, holder := startWithUnprovenWrite(t)
 	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
 	testcluster.WaitUntil(t, func(context.Context) error { return f.checkQuarantineIsEmpty(holder) })
+}
+
+func TestWriteThatAStoppedPrimaryNeverAcknowledgedGivesNoWarning(t *testing.T) {
+	f, _ := startWithQuarantinedWrite(t, true)
+	if report, err := f.runOnNode("status"); err != nil || strings.Contains(report, unprovenWarning) {
+		t.Errorf("status returns err=%v and:\n%s\nexpected no warning", err, report)
+	}
 }

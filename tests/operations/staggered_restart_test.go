@@ -15,6 +15,7 @@ import (
 
 var (
 	restartCount  = flag.Int("restart-count", 0, "number of restarts in each case of TestMeasureWarningsAfterStaggeredRestarts")
+	restartRate   = flag.Float64("restart-rate", 1000, "requests per second in that test")
 	startInterval = flag.Duration("start-interval", 3*time.Second, "time between the starts of two nodes in that test")
 )
 
@@ -34,7 +35,7 @@ func TestMeasureWarningsAfterStaggeredRestarts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := &fixture{Cluster: testcluster.Start(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}), t: t}
-			load := f.StartLoad(1000)
+			load := f.StartLoad(*restartRate)
 			var writeCounts []uint64
 			for round := range *restartCount {
 				f.RequireNoError(errors.Join(stopNodes(f.GetNodes()), f.GetControllers()[0].Restart()))

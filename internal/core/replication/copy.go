@@ -33,6 +33,8 @@ type shardCopy struct {
 
 	commitRecords commitRecords
 	quarantine    quarantineState
+	// finalCheckpoint is that of the last term in which this copy was the primary, or zero if it is not known.
+	finalCheckpoint protocol.Position
 
 	// partialLog is nil unless this is a log copy. fetchReaders are then the candidates for which it is reading its log.
 	partialLog   *lineage.PartialLog

@@ -55,7 +55,7 @@ func (c *shardCopy) saveSuffix(afterSeqNo uint64, isRoutine bool) (isSaved bool)
 	if c.canFetch() {
 		saved.ReplacingTerm++ // A candidate replaces entries before its promotion.
 	}
-	if saved.Header = saved.Classify(state); isRoutine {
+	if saved.Header = saved.Classify(state); isRoutine || c.isProvenUnacknowledged(saved.First, saved.ReplacingTerm) {
 		saved.Header = saved.SetClass(suffix.Routine, state)
 	}
 	q.job, q.isSaved = &QuarantineJob{Suffix: saved, copy: c, scope: c.getSuffixScope(), afterSeqNo: afterSeqNo}, false

@@ -55,3 +55,21 @@ func TestUnlistedCopyIsDroppedOnlyAfterItsUnmarkedWritesAreSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestFinalCheckpointProvesOnlyTheLaterEntriesOfItsTermAgainstTheNextTerm(t *testing.T) {
+	f := newFixtureWithCommittedWrite()
+	if checkpoints := f.ListFinalCheckpoints(); len(checkpoints) > 0 {
+		t.Errorf("checkpoints=%v, expected none for a committed log", checkpoints)
+	}
+	f.deliverAttempt(2, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
+	f.completeJob()
+	c := f.copies[1]
+	c.adoptTerm(2)
+	if checkpoint, expected := f.ListFinalCheckpoints()[1], (protocol.Position{Term: 1, SeqNo: 2}); checkpoint != expected {
+		t.Fatalf("checkpoint=%s, expected %s", checkpoint, expected)
+	}
+	committed, uncommitted := protocol.Position{Term: 1, SeqNo: 2}, protocol.Position{Term: 1, SeqNo: 3}
+	if !c.isProvenUnacknowledged(uncommitted, 2) || c.isProvenUnacknowledged(uncommitted, 3) || c.isProvenUnacknowledged(committed, 2) {
+		t.Error("expected a proof only for the uncommitted entry, and only if term 2 replaces it")
+	}
+}
