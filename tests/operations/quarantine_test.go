@@ -41,7 +41,7 @@ func startWithQuarantinedWrite(t *testing.T, isOrderly bool) (f *fixture, holder
 	holder.Kill()
 	f.RequireNoError(devcluster.StartAll(controller, replicas[0], replicas[1]))
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
-		return f.RequireClient(replicas[0]).SendJSON(ctx, http.MethodPut, "/scans/_doc/later", map[string]int{}, nil)
+		return f.RequireClient(replicas[0]).SendJSON(ctx, http.MethodGet, "/scans/_doc/0", nil, nil)
 	})
 	f.RequireNoError(holder.Start())
 	f.RequireGreen()
@@ -69,8 +69,8 @@ func findInFiles(directory, text string) error {
 
 func (f *fixture) checkQuarantineIsEmpty(holder *devcluster.Process) error {
 	paths, _ := filepath.Glob(filepath.Join(holder.DataDirectory, quarantine.DirectoryName, "*")) // The pattern is valid.
-	if report, err := f.runOnNode("status"); len(paths) > 0 || err != nil || strings.Contains(report, unprovenWarning) {
-		return fmt.Errorf("the quarantine has the files %q, and status returns err=%v and:\n%s", paths, err, report)
+	if writeCount := f.countUnprovenWrites(); len(paths) > 0 || writeCount > 0 {
+		return fmt.Errorf("the quarantine has the files %q and %d unproven writes, expected none", paths, writeCount)
 	}
 	return nil
 }
@@ -125,7 +125,7 @@ func TestIndexDeletionRemovesTheQuarantine(t *testing.T) {
 
 func TestWriteThatAStoppedPrimaryNeverAcknowledgedGivesNoWarning(t *testing.T) {
 	f, _ := startWithQuarantinedWrite(t, true)
-	if report, err := f.runOnNode("status"); err != nil || strings.Contains(report, unprovenWarning) {
-		t.Errorf("status returns err=%v and:\n%s\nexpected no warning", err, report)
+	if writeCount := f.countUnprovenWrites(); writeCount > 0 {
+		t.Errorf("the nodes report %d unproven writes, expected none", writeCount)
 	}
 }
