@@ -95,6 +95,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has corrupt data. Runbook: damaged copies."
+      - alert: SyncsetUnprovenWrites
+        expr: sum(syncset_quarantine_unproven_writes) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} discarded writes were acknowledged if two disks were old. Runbook: unproven writes."
       - alert: SyncsetBackupFailed
         expr: quantile by (repository) (0.5, syncset_cluster_backup_failed) > 0
         for: 5m

@@ -20,6 +20,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 
 - [What we take from PacificA and OpenSearch, and where we differ](prior-art.md)
 - [One state machine for the node and the simulator](one-data-plane.md)
+- [One round, and a quarantine for discarded entries](one-round.md)
 - [At-most-once forwarding](at-most-once-forwarding.md)
 - [A joining copy gets its primary's request history](request-history-transfer.md)
 - [Atomic groups](atomic-groups.md)
