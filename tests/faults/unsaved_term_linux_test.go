@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
@@ -31,6 +32,7 @@ func TestUnsavedTermOfAnotherHistoryIsDetected(t *testing.T) {
 	}})
 	f.RequireNoError(controller.Start())
 	f.waitForResponse(lost, http.MethodPut, "/scans/_doc/original?timeout=1s", "{}", `"result"`)
+	time.Sleep(time.Second) // A write from the last 250 ms has no commit mark, and would be quarantined instead.
 	devcluster.KillAll(controller, unsaved, lost)
 	injection.End()
 

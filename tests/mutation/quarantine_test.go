@@ -18,7 +18,7 @@ var quarantineViolationPattern = regexp.MustCompile(`quarantine violated.*`)
 func init() {
 	mutations = append(mutations, []mutation{
 		{name: "truncate without a quarantine", patches: []patch{
-			{quarantineSource, "if !c.saveSuffix(seqNo, false) {", "if false {"},
+			{quarantineSource, "if !c.saveSuffix(seqNo, class) {", "if false {"},
 		}},
 		{name: "truncate before the quarantine is synced", patches: []patch{
 			{quarantineSource, "StartQuarantine(q.job)\n\treturn false", "StartQuarantine(q.job)\n\treturn true"},
@@ -27,7 +27,7 @@ func init() {
 			{"replication/configuration.go", "if !c.saveBeforeDrop() {", "if false {"},
 		}},
 		{name: "drop a copy before the quarantine is synced", scenario: "quarantine_before_drop", patches: []patch{
-			{quarantineSource, "&& c.saveSuffix(", "&& (c.saveSuffix("}, {quarantineSource, "isInPrimaryLog || c.isLossAccepted())", "isInPrimaryLog || c.isLossAccepted()) || true)"},
+			{quarantineSource, "c.saveSuffix(c.applied.SeqNo, class)", "(c.saveSuffix(c.applied.SeqNo, class) || true)"},
 		}},
 		{name: "take the suffix of every dropped copy for routine", scenario: "quarantine_before_drop", patches: []patch{
 			{quarantineSource, "= !reply.HasMissingWrites,", "= true,"},

@@ -33,6 +33,7 @@ func salvageAfterTwoOldDisks(t *testing.T, isReplaced bool) {
 	images := []string{f.saveImage(t, oldNodes[0]), f.saveImage(t, oldNodes[1])}
 	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/lost", "{}")
 	f.RequireEqualCopies()
+	time.Sleep(time.Second) // A write from the last 250 ms has no commit mark, and would be quarantined instead.
 	devcluster.KillAll(f.GetNodes()...)
 	for index, node := range oldNodes {
 		f.swapDirectory(node, images[index])

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/suffix"
 )
@@ -41,8 +42,8 @@ func (c *shardCopy) getSuffixScope() suffixScope {
 }
 
 // saveSuffix reports whether the quarantine has all writes after afterSeqNo, and otherwise starts to save them.
-// isRoutine means that the caller has ruled out a loss, or that an operator has accepted it.
-func (c *shardCopy) saveSuffix(afterSeqNo uint64, isRoutine bool) (isSaved bool) {
+// class is suffix.Pending unless the caller has evidence that the cluster state lacks.
+func (c *shardCopy) saveSuffix(afterSeqNo uint64, class suffix.Class) (isSaved bool) {
 	q, state := &c.quarantine, c.manager.state
 	if q.job != nil && (!q.isSaved || q.job.scope == c.getSuffixScope() && q.job.afterSeqNo <= afterSeqNo) {
 		return q.isSaved
@@ -55,9 +56,10 @@ func (c *shardCopy) saveSuffix(afterSeqNo uint64, isRoutine bool) (isSaved bool)
 	if c.canFetch() {
 		saved.ReplacingTerm++ // A candidate replaces entries before its promotion.
 	}
-	if saved.Header = saved.Classify(state); isRoutine || c.isProvenUnacknowledged(saved.First, saved.ReplacingTerm) {
-		saved.Header = saved.SetClass(suffix.Routine, state)
+	if class == suffix.Pending && c.isProvenUnacknowledged(saved.First, saved.ReplacingTerm) {
+		class = suffix.Routine
 	}
+	saved.Header = saved.SetClass(class, state).Classify(state)
 	q.job, q.isSaved = &QuarantineJob{Suffix: saved, copy: c, scope: c.getSuffixScope(), afterSeqNo: afterSeqNo}, false
 	c.manager.effects.StartQuarantine(q.job)
 	return false
@@ -72,9 +74,16 @@ func (job *QuarantineJob) finishJob() {
 	}
 }
 
-// truncateSavedSuffix discards the entries after seqNo, unless it must first save them.
-func (c *shardCopy) truncateSavedSuffix(seqNo uint64) (isTruncated bool) {
-	if !c.saveSuffix(seqNo, false) {
+// truncateSavedSuffix discards the entries after seqNo, unless it must first save them. nextTerm is that of the entry that
+// replaces the first of them.
+func (c *shardCopy) truncateSavedSuffix(seqNo, nextTerm uint64) (isTruncated bool) {
+	class := suffix.Pending
+	// Two logs of one term conflict only if a control plane has lost changes, and has issued that term again.
+	hasNextTerm := slices.ContainsFunc(c.log.getEntriesAfter(seqNo), func(entry protocol.Entry) bool { return entry.Term == nextTerm })
+	if hasNextTerm && c.manager.state.HasVersion(cluster.VersionOneRound) {
+		class = suffix.Unproven
+	}
+	if !c.saveSuffix(seqNo, class) {
 		return false
 	}
 	c.quarantine = quarantineState{}
@@ -123,6 +132,9 @@ func (c *shardCopy) saveBeforeDrop() (isSaved bool) {
 	if len(c.listUnmarkedEntries()) == 0 {
 		return true
 	}
-	isInPrimaryLog := c.quarantine.isInPrimaryLog && c.quarantine.checkedScope == c.getSuffixScope()
-	return !c.needsSuffixCheck() && c.saveSuffix(c.applied.SeqNo, isInPrimaryLog || c.isLossAccepted())
+	class := suffix.Pending
+	if c.quarantine.isInPrimaryLog && c.quarantine.checkedScope == c.getSuffixScope() || c.isLossAccepted() {
+		class = suffix.Routine
+	}
+	return !c.needsSuffixCheck() && c.saveSuffix(c.applied.SeqNo, class)
 }

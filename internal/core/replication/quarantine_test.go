@@ -3,6 +3,8 @@ package replication
 import (
 	"testing"
 
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/suffix"
 )
@@ -71,5 +73,33 @@ func TestFinalCheckpointProvesOnlyTheLaterEntriesOfItsTermAgainstTheNextTerm(t *
 	committed, uncommitted := protocol.Position{Term: 1, SeqNo: 2}, protocol.Position{Term: 1, SeqNo: 3}
 	if !c.isProvenUnacknowledged(uncommitted, 2) || c.isProvenUnacknowledged(uncommitted, 3) || c.isProvenUnacknowledged(committed, 2) {
 		t.Error("expected a proof only for the uncommitted entry, and only if term 2 replaces it")
+	}
+}
+
+func TestReplicaIsNotReadyUntilItHasSavedTheWriteOfATermThatWasIssuedTwice(t *testing.T) {
+	f := newUnmarkedFixture()
+	c := f.copies[1]
+	c.resetTo(protocol.Position{})
+	lost := protocol.NewNoop(protocol.TermID{7})
+	lost.Position = protocol.Position{Term: 2, SeqNo: 1}
+	c.log.appendEntries([]protocol.Entry{lost, {Position: protocol.Position{Term: 2, SeqNo: 2}, Operation: protocol.OperationCreate, Key: protocol.NewKey("", "id")}})
+	f.summary = partition.Summary{}
+	f.ApplyState(buildStateOfThreeNodes(2, func(d *protocol.StateDelta) {
+		d.ClusterVersion, d.Shards[0].Recovering = cluster.VersionOneRound, []*protocol.Copy{{Id: 1, NodeId: 1}}
+	}), 1, nil, true)
+	noop := protocol.NewNoop(protocol.TermID{8})
+	noop.Position = lost.Position
+	message := &protocol.Append{Shard: 1, Copy: 1, Term: 2, ConfigVersion: 2, Entries: []protocol.Entry{noop}}
+	for range 2 {
+		if status := c.acceptAppend(2, message); status != protocol.AppendNotReady || c.log.getLast().SeqNo != 2 || len(f.jobs) != 1 {
+			t.Fatalf("status=%d, last=%s and jobs=%v, expected AppendNotReady, the whole log and one job", status, c.log.getLast(), f.jobs)
+		}
+	}
+	if class := f.jobs[0].(*QuarantineJob).Suffix.Class; class != suffix.Unproven {
+		t.Errorf("class=%d, expected Unproven", class)
+	}
+	f.completeJob()
+	if status := c.acceptAppend(2, message); status != protocol.AppendAccepted || c.log.getLast().SeqNo != 1 {
+		t.Errorf("status=%d and last=%s after the job, expected a truncation", status, c.log.getLast())
 	}
 }

@@ -94,7 +94,7 @@ func (c *shardCopy) mergeEntries(position protocol.Position, previousTerm protoc
 	}
 	if len(entries) > 0 {
 		previous := entries[0].SeqNo - 1
-		if previous < c.log.getLast().SeqNo && !c.truncateSavedSuffix(previous) {
+		if previous < c.log.getLast().SeqNo && !c.truncateSavedSuffix(previous, entries[0].Term) {
 			return nil, protocol.AppendNotReady
 		}
 		c.log.appendEntries(entries)
