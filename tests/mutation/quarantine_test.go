@@ -3,7 +3,9 @@ package mutation
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -18,7 +20,7 @@ var quarantineViolationPattern = regexp.MustCompile(`quarantine violated.*`)
 func init() {
 	mutations = append(mutations, []mutation{
 		{name: "truncate without a quarantine", patches: []patch{
-			{quarantineSource, "if !c.saveSuffix(seqNo, class) {", "if false {"},
+			{quarantineSource, "if !c.saveSuffix(seqNo, class) {", "if false && !c.saveSuffix(seqNo, class) {"},
 		}},
 		{name: "truncate before the quarantine is synced", patches: []patch{
 			{quarantineSource, "StartQuarantine(q.job)\n\treturn false", "StartQuarantine(q.job)\n\treturn true"},
@@ -32,7 +34,7 @@ func init() {
 		{name: "take the suffix of every dropped copy for routine", scenario: "quarantine_before_drop", patches: []patch{
 			{quarantineSource, "= !reply.HasMissingWrites,", "= true,"},
 		}},
-		{name: "take no suffix for unproven", seedStep: forkSeedStep, patches: []patch{
+		{name: "take no suffix for unproven", scenario: "quarantine_after_two_old_disks", patches: []patch{
 			{suffixReviewSource, "shard.GetUnverifiedTerm() > term", "false"},
 		}},
 		{name: "take every suffix for unproven", patches: []patch{
@@ -70,8 +72,14 @@ func TestQuarantineFileMutationsAreDetected(t *testing.T) {
 			if os.Getenv(enablingVariable) == "" {
 				t.Skipf("the patch applies; set %s=1 to build and run it", enablingVariable)
 			}
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "../../"+m.packagePath, "-run", m.testPattern)
-			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath) // A test's own build of the binary needs it too.
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", overlayPath, "../../"+m.packagePath, "-run", m.testPattern)
+			if strings.HasPrefix(m.packagePath, "tests/") { // Its processes need the mutation too.
+				executablePath := filepath.Join(t.TempDir(), "syncset")
+				if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", executablePath, "syncset/cmd/syncset").CombinedOutput(); err != nil {
+					t.Fatalf("build syncset: %v\n%s", err, output)
+				}
+				command.Env = append(os.Environ(), "SYNCSET_TEST_EXECUTABLE="+executablePath)
+			}
 			output, err := command.CombinedOutput()
 			violation := quarantineViolationPattern.Find(output)
 			if err == nil || violation == nil {
