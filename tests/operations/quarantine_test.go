@@ -20,22 +20,22 @@ import (
 
 const unprovenWarning = "The quarantine holds unproven writes"
 
-// startWithQuarantinedWrite returns a cluster whose node holder has quarantined the document "unproven". Only holder had
-// logged it when the two others crashed. It then crashed too or, with isOrderly, was stopped, and restarted last.
+// startWithQuarantinedWrite returns a cluster whose node holder has quarantined the document "unproven". Only holder
+// logged it, after the two others had crashed. It then crashed too or, with isOrderly, was stopped, and restarted last.
 func startWithQuarantinedWrite(t *testing.T, isOrderly bool) (f *fixture, holder *devcluster.Process) {
 	f = startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}, 1, 2)
 	f.RequireEqualCopies()
 	holder, replicas := f.RequireCopies("scans", 0)
 	controller := f.GetControllers()[0]
 	controller.Kill()
-	f.RequireNoError(errors.Join(replicas[0].Pause(), replicas[1].Pause()))
+	devcluster.KillAll(replicas...) // An idle primary notices that only after it has logged its next write.
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		if err := f.RequireClient(holder).SendJSON(ctx, http.MethodPut, "/scans/_doc/unproven?timeout=200ms", map[string]int{"n": 1}, nil); err == nil {
 			t.Fatal("a write was acknowledged without any replica")
 		}
 		return findInFiles(filepath.Join(holder.DataDirectory, "log"), "unproven")
 	})
-	if devcluster.KillAll(replicas...); isOrderly {
+	if isOrderly {
 		f.RequireNoError(holder.Stop())
 	}
 	holder.Kill()
