@@ -141,7 +141,7 @@ var mutations = []mutation{
 		{commitRecordSource, "= 0; f.isRequired() &&", "= 0; (f.member != nil || f.addition.stage >= stageRequired) &&"},
 	}},
 	{name: "promote an unverified member alone", patches: []patch{
-		{promotionSource, "witnessCount < min(2, len(shard.InSync))", "witnessCount == 0"},
+		{logCopyStateSource, "witnessCount >= min(2, len(shard.InSync))", "witnessCount > 0"},
 		{"failover/promotion.go", "len(members) >= min(2, len(shard.InSync))", "true"},
 	}},
 	{name: "check only the incarnation of the candidate", scenario: "seal_forgotten_by_restart", patches: []patch{
