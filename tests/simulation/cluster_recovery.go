@@ -69,7 +69,7 @@ func (n *node) requestReport() {
 	if p == nil || p.isPaused || p.disk.savedState == nil || collection.reports[p.disk.nodeID] != nil {
 		return
 	}
-	p.client, p.incarnation = controlClient{registrationID: n.world.allocateID()}, 0
+	p.client, p.incarnation = controlClient{registrationID: n.world.allocateID(), startIncarnation: p.client.startIncarnation}, 0
 	p.handleInput(func() {
 		copies, isDurable := p.plane.Copies.StopServing(p.disk.listInitialCopies())
 		if !isDurable {
@@ -120,7 +120,7 @@ func (w *world) replaceControlPlane(state *cluster.State) {
 	w.recoveryCount++
 	for _, n := range w.listForwarders() {
 		if p := n.running; p != nil {
-			p.client = controlClient{registrationID: p.client.registrationID}
+			p.client = controlClient{registrationID: p.client.registrationID, startIncarnation: p.client.startIncarnation}
 		}
 	}
 	for _, c := range w.controllers {
