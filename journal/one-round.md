@@ -23,6 +23,25 @@ One round cannot tell that case from a power cut in which one copy had synced a 
 
 The marks took up to 50 + 100 + 100 ms and a sync, which is more than the promised 250 ms. The scripted scenario with a crash at 250 ms showed that. Both delays of the log are now 80 ms.
 
+## How often a restart gives the warning
+
+`go test ./tests/operations -run MeasureWarnings -restart-count N` stops three nodes with 12 shards under load, and starts them one by one. The table counts the restarts that left unproven writes.
+The machine was busy, and in the last two rows overloaded, which widens the time in which only one copy has a write. No run lost an acknowledged write.
+
+| Requests per second, and seconds between starts | Final checkpoints | SIGKILL at once | SIGTERM at once | SIGTERM in turn |
+|---|---|---|---|---|
+| 1,000 and 3 | No | 0 of 8 | 1 of 8 | 0 of 8 |
+| 2,000 and 2 | No | 4 of 12 | 0 of 12 | Not run |
+| 2,000 and 2 | Yes | 3 of 12 | 0 of 12 | Not run |
+
+An orderly stop can avoid the warning with a proof. Every node then syncs its log, so only a primary can hold a write that the two first nodes to return lack, and that primary knows that it never acknowledged
+the write. It now saves that **final checkpoint** when it stops. These runs are too few to show the gain, but a test with a forced schedule warns without it and does not with it.
+
+After a crash no such proof exists, and the warning is not rare if the nodes return seconds apart. The only remedy is that an unverified promotion waits for the third member. That would make every shard
+unavailable for longer after a real loss of a node, to avoid a warning that one command ends, so it was not built. Nothing was measured on a large cluster, where some shard will warn more often.
+
+The latency of the single round was not measured on an idle machine for this entry.
+
 ## What the simulator found
 
 Its check is that no unmarked write leaves a disk unless the quarantine has it, and that a suffix with an acknowledged, lost write is unproven.
