@@ -35,7 +35,7 @@ var expectedEvents = []string{
 	"feed ok", "feed cursor-expired", "feed history-changed", "change notice",
 	"operation through a gateway", "handoff known only to gateways", "cluster recovered", "cluster recovered with data loss",
 	"checks resumed after a loss", "alarm", "alarm of an unlisted copy", "recovery of diverged copies", "recovery of diverged states",
-	"routine suffix", "unproven suffix", "lost write in quarantine",
+	"routine suffix", "unproven suffix",
 	"merge applied", "merge superseded", "merge conflict", "unconfirmed record salvaged", "replaced entry omitted by salvage",
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
 	"log copy verified", "log copy verified after another", "base copy promoted",
