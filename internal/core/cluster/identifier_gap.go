@@ -46,6 +46,17 @@ func (s *State) GetRecoveryID() uint64 {
 	return s.gaps[len(s.gaps)-1].FirstNewId
 }
 
+// FindRecoveriesAround returns the GetRecoveryID of the state that has issued version, and that of the following recovery or zero.
+func (s *State) FindRecoveriesAround(version uint64) (previousID, nextID uint64) {
+	for _, gap := range s.gaps {
+		if gap.FirstNewId > version {
+			return previousID, gap.FirstNewId
+		}
+		previousID = gap.FirstNewId
+	}
+	return previousID, 0
+}
+
 // HasIssuedCopy reports whether both ids come from changes that s includes. If not, the absence of the copy
 // from s does not mean that it is obsolete, so it must be kept.
 func (s *State) HasIssuedCopy(shard protocol.ShardID, copyID protocol.CopyID) bool {

@@ -19,15 +19,16 @@ func (p *primary) needsSender(batch *writeBatch) bool {
 func (p *primary) findEarlierAttempts(batch *writeBatch) (logged []protocol.LoggedWrite, isComplete bool) {
 	request, recoveryID := batch.getRequestID(), p.manager.state.GetRecoveryID()
 	logged, isComplete = p.findLoggedWrites(batch.caller.node, request), p.history.isCompleteFor(request, batch.inDoubtSince)
-	switch {
-	case request.Origin >= recoveryID || p.shardID >= recoveryID:
-	case batch.inDoubtSince >= recoveryID: // The request began after the recovery, so every earlier entry is another's.
-		own := p.getLineage()
-		logged = slices.DeleteFunc(logged, func(write protocol.LoggedWrite) bool {
-			return own.FindTerm(cmp.Or(write.CarrierSeqNo, write.Position.SeqNo)).Term < recoveryID
-		})
-	case p.config.HistoryId >= recoveryID: // The request may have begun in a history that the recovery has rejected.
+	if request.Origin >= recoveryID || p.shardID >= recoveryID {
+		return logged, isComplete
+	}
+	previousID, nextID := p.manager.state.FindRecoveriesAround(batch.inDoubtSince)
+	if nextID != 0 && p.config.HistoryId >= nextID { // The request may have begun in a history that a recovery has rejected.
 		return nil, false
 	}
-	return logged, isComplete
+	own := p.getLineage()
+	// The request began after the recovery previousID, so every earlier entry is another's.
+	return slices.DeleteFunc(logged, func(write protocol.LoggedWrite) bool {
+		return own.FindTerm(cmp.Or(write.CarrierSeqNo, write.Position.SeqNo)).Term < previousID
+	}), isComplete
 }

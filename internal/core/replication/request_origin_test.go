@@ -26,26 +26,28 @@ func TestRetryAfterARecoveryNeverGetsTheResultOfAnotherNodesRequest(t *testing.T
 		"request from before a recovery with data loss": {3, 1, 1, recoveryID + 1, 0},
 		"request from before a recovery without a loss": {2, 1, 1, 0, 2},
 	} {
-		f := &hostFixture{documents: map[protocol.Key]protocol.Document{}}
-		f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Entries: inherited}})
-		snapshot := buildState(recoveryID).BuildSnapshot()
-		snapshot.IdentifierGaps = []*protocol.IdentifierGap{{LastShardId: 1, LastCopyId: 1, FirstNewId: recoveryID}}
-		snapshot.Shards[0].PrimaryTerm, snapshot.Shards[0].HistoryId = recoveryID+1, test.historyID
-		f.ApplyState(cluster.BuildState(snapshot), 1, nil, true)
-		sendWrite := func(sender protocol.NodeID, requestNumber, inDoubtSince uint64) protocol.WriteResult {
-			f.lastAttempt++
-			f.HandleAttempt(sender, &protocol.Attempt{
-				Request: protocol.RequestID{Origin: 7, Number: requestNumber}, Number: f.lastAttempt, Shard: 1, Term: recoveryID + 1, PrimaryIncarnation: 1,
-				InDoubtSince: inDoubtSince, Writes: []protocol.Write{{Key: protocol.NewKey("", "scan"), Source: []byte("{}")}},
-			})
-			f.Flush()
-			f.completeAllJobs()
-			f.completeSync()
-			return f.replies[f.lastAttempt-1].WriteResults[0]
-		}
-		sendWrite(2, 2, 0)
-		if result := sendWrite(test.sender, test.requestNumber, test.inDoubtSince); result.SeqNo != test.expectedSeqNo {
-			t.Errorf("%s: the retry gets %+v, expected seq_no=%d", name, result, test.expectedSeqNo)
+		for _, laterGaps := range [][]*protocol.IdentifierGap{nil, {{LastShardId: 1, LastCopyId: 1, FirstNewId: 2 * recoveryID}}} {
+			f := &hostFixture{documents: map[protocol.Key]protocol.Document{}}
+			f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Entries: inherited}})
+			snapshot := buildState(recoveryID).BuildSnapshot()
+			snapshot.IdentifierGaps = append([]*protocol.IdentifierGap{{LastShardId: 1, LastCopyId: 1, FirstNewId: recoveryID}}, laterGaps...)
+			snapshot.Shards[0].PrimaryTerm, snapshot.Shards[0].HistoryId = recoveryID+1, test.historyID
+			f.ApplyState(cluster.BuildState(snapshot), 1, nil, true)
+			sendWrite := func(sender protocol.NodeID, requestNumber, inDoubtSince uint64) protocol.WriteResult {
+				f.lastAttempt++
+				f.HandleAttempt(sender, &protocol.Attempt{
+					Request: protocol.RequestID{Origin: 7, Number: requestNumber}, Number: f.lastAttempt, Shard: 1, Term: recoveryID + 1, PrimaryIncarnation: 1,
+					InDoubtSince: inDoubtSince, Writes: []protocol.Write{{Key: protocol.NewKey("", "scan"), Source: []byte("{}")}},
+				})
+				f.Flush()
+				f.completeAllJobs()
+				f.completeSync()
+				return f.replies[f.lastAttempt-1].WriteResults[0]
+			}
+			sendWrite(2, 2, 0)
+			if result := sendWrite(test.sender, test.requestNumber, test.inDoubtSince); result.SeqNo != test.expectedSeqNo {
+				t.Errorf("%s, and %d later recoveries: the retry gets %+v, expected seq_no=%d", name, len(laterGaps), result, test.expectedSeqNo)
+			}
 		}
 	}
 }
