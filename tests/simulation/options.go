@@ -57,11 +57,9 @@ type options struct {
 func newDefaultOptions() options {
 	plane := dataplane.NewDefaultOptions()
 	plane.MaxClockStep = time.Hour // The machines see a clock jump in full.
-	leader := failover.GetDefaultOptions()
-	leader.AddsLogCopies = true
 	return options{
 		nodeCount: 3, rackCount: 3, controllerCount: 3, shardCount: 1, replicaCount: 2, minInSyncCopies: 2,
-		plane: plane, leader: leader,
+		plane: plane, leader: failover.GetDefaultOptions(),
 		latency: 200 * time.Microsecond, maxDiskDelay: 100 * time.Microsecond,
 		flushInterval: time.Hour, leaderLease: time.Minute, maxLookupLength: math.MaxInt,
 	}

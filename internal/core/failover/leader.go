@@ -24,8 +24,6 @@ type Options struct {
 	// PeersPerNode and MaxRecoveriesPerNode are described in placement.Options.
 	PeersPerNode         int
 	MaxRecoveriesPerNode int
-	// AddsLogCopies grants the primaries' requests for log copies. It is off until the server stores them; see journal/log-copies.md.
-	AddsLogCopies bool
 }
 
 // GetDefaultOptions returns the production defaults.

@@ -17,10 +17,7 @@ func (l *Leader) placeLogCopies(change *protocol.ShardChange) *protocol.ShardCha
 	}
 	shard := l.state.GetShard(change.ShardId)
 	change = proto.CloneOf(change)
-	change.LogCopyNodeIds = nil
-	if l.options.AddsLogCopies {
-		change.LogCopyNodeIds = l.planner.PlanLogCopies(shard, change.Removals)
-	}
+	change.LogCopyNodeIds = l.planner.PlanLogCopies(shard, change.Removals)
 	if len(change.LogCopyNodeIds)+len(change.Additions)+len(change.Removals)+len(change.Rebuilds) == 0 && shard.SuccessorCopyId == 0 {
 		return nil
 	}
