@@ -16,8 +16,12 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// staleCopyTimeout bounds the wait for a node to drop a copy that its shard no longer lists.
-const staleCopyTimeout = 5 * time.Second
+// staleCopyTimeout bounds the wait for a node to drop a copy that its shard no longer lists. dueDeletionTimeout applies
+// instead if the shard is green, because the node then deletes the copy after a check that itself takes 5 s.
+const (
+	staleCopyTimeout   = 5 * time.Second
+	dueDeletionTimeout = 15 * time.Second
+)
 
 // diskCheckInterval is the time between checks of the disk of a copy that is catching up.
 const diskCheckInterval = time.Second
@@ -25,6 +29,7 @@ const diskCheckInterval = time.Second
 var (
 	errDiskFull    = errors.New("its disk is full; free space, or repeat the request once the copy is rebuilt elsewhere")
 	errNodeDown    = errors.New("it is down, and its disk may hold deleted documents; start it, or run `syncset remove-node` and wipe its disk")
+	errDeletionDue = errors.New("repeat the request")
 	errCopiesMoved = errors.New("it received a copy during the erasure; repeat the request")
 )
 
@@ -91,7 +96,7 @@ func (e *nodeErasure) runStep(ctx context.Context, step func(*nodeErasure, conte
 }
 
 func (e *nodeErasure) eraseNode(ctx context.Context) error {
-	for deadline := time.Now().Add(staleCopyTimeout); ; {
+	for startTime := time.Now(); ; {
 		err := cmp.Or(e.checkLogStarts(), e.mergeStaleCopies(ctx))
 		if err == nil {
 			_, err = retryQuery(ctx, func() (any, error) {
@@ -100,7 +105,11 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 			})
 			return err
 		}
-		if errors.Is(err, errDiskFull) || time.Now().After(deadline) || !timeutil.SleepFor(ctx, retryInterval) {
+		timeout := staleCopyTimeout
+		if errors.Is(err, errDeletionDue) {
+			timeout = dueDeletionTimeout
+		}
+		if errors.Is(err, errDiskFull) || time.Since(startTime) > timeout || !timeutil.SleepFor(ctx, retryInterval) {
 			return err
 		}
 	}
@@ -120,11 +129,14 @@ func (e *nodeErasure) checkLogStarts() error {
 func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
 	staleCopies, err := e.listStaleCopies(ctx)
 	for _, stale := range staleCopies {
-		switch shard := e.catalog.GetState().GetShard(stale.Shard); {
+		state := e.catalog.GetState()
+		switch shard := state.GetShard(stale.Shard); {
 		case shard.IsCopyKept(stale.Copy, e.node.Id):
 			return fmt.Errorf("it keeps copy %d of shard id %d from before an accepted data loss; run `syncset discard-kept-copies`", stale.Copy, stale.Shard)
 		case shard.FindMember(stale.Copy).GetIsLogCopy():
 			return errHasLogCopy
+		case shard != nil && !shard.IsCopyListed(stale.Copy, e.node.Id) && state.GetShardHealth(shard) == cluster.HealthGreen:
+			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; %w", stale.Copy, stale.Shard, errDeletionDue)
 		case !shard.IsCopyListed(stale.Copy, e.node.Id):
 			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; repeat the request once the cluster is green", stale.Copy, stale.Shard)
 		}
