@@ -25,6 +25,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [A joining copy gets its primary's request history](request-history-transfer.md)
 - [Atomic groups](atomic-groups.md)
 - [Term lineage](term-lineage.md)
+- [Log copies](log-copies.md)
 - [Detecting old disks](old-disk-detection.md)
 - [Where a replica resumes](catch-up-position.md)
 - [Planned handoffs without the controller majority](planned-handoff.md)
