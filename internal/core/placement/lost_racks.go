@@ -25,9 +25,10 @@ func (p *Planner) getLostRacks() map[string]bool {
 	return p.lostRacks
 }
 
+// countNodesInLostRacks omits a draining node that is up, because its copies still work.
 func (p *Planner) countNodesInLostRacks(nodes []*nodeEntry) (nodeCount int) {
 	for _, node := range nodes {
-		if p.getLostRacks()[node.record.Rack] {
+		if !node.condition.IsUp && p.getLostRacks()[node.record.Rack] {
 			nodeCount++
 		}
 	}
@@ -56,7 +57,23 @@ func (p *Planner) hasSurplusInLiveRacks(shard *protocol.Shard, copies copySummar
 	entry := p.shards[shard.Id]
 	isLeaving := func(node *nodeEntry) bool { return node.record.IsDraining || node == entry.moveSource }
 	return p.lacksOnlyLostRacks(shard, copies) && len(shard.InSync) > p.getLiveCopyTarget(shard) && p.countNodesInLostRacks(copies.retainedNodes) == 0 &&
-		(len(entry.holders) > int(shard.TargetCopyCount) || slices.ContainsFunc(entry.holders[:len(shard.InSync)], isLeaving))
+		(len(entry.holders) > int(shard.TargetCopyCount) || slices.ContainsFunc(entry.holders[:len(shard.InSync)], isLeaving)) &&
+		!p.isLostRackWithinRebuildDelay() && !p.isSurplusMemberNeededForItsRack(shard, copies)
+}
+
+// isLostRackWithinRebuildDelay reports whether a node of a lost rack may only be restarting. It need not have a copy yet.
+func (p *Planner) isLostRackWithinRebuildDelay() bool {
+	return slices.ContainsFunc(p.nodeList, func(node *nodeEntry) bool {
+		return p.getLostRacks()[node.record.Rack] && !node.record.IsDraining && !node.condition.NeedsRebuild
+	})
+}
+
+// isSurplusMemberNeededForItsRack reports whether the surplus member is the shard's only working copy in its rack, and
+// its replacement belongs in a lost rack. A drain then waits for that rack.
+func (p *Planner) isSurplusMemberNeededForItsRack(shard *protocol.Shard, copies copySummary) bool {
+	node := p.nodes[p.chooseSurplusMember(shard).NodeId]
+	return node.condition.IsUp && !containsRack(copies.finalNodes, node.record.Rack) &&
+		(p.getLostRacks()[node.record.Rack] || p.rackCount >= int(shard.TargetCopyCount))
 }
 
 // ListAwaitedRacks returns, in order, the lost racks if the shard waits for their return instead of a rebuild.
