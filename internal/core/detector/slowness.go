@@ -16,7 +16,8 @@ const (
 	// slownessReviewInterval is the time between comparisons of the nodes.
 	slownessReviewInterval = linkmonitor.LatencyReportInterval / 2
 	// handoffPeriod is how long a slow node has without its primaries before its copies can be excluded.
-	handoffPeriod = 5 * linkmonitor.LatencyReportInterval / 2
+	// It covers the report that began before the verdict, and the two later ones that exclusionRule examines.
+	handoffPeriod = 3 * linkmonitor.LatencyReportInterval
 	// A slow node returns once it has kept up for baseProbation, doubled for each earlier verdict. A node that then
 	// works for verdictCountWindow starts with baseProbation again.
 	baseProbation      = 5 * time.Second
