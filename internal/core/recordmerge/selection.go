@@ -85,11 +85,21 @@ func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
 		if !c.isCommitted && (s.copies[c.CopyIndex].IsQuarantined || !s.isReplaced(c.Record)) {
 			selected = append(selected, Selected{Record: c.Record})
 		} else if witness := &s.copies[c.witnessIndex]; c.isCommitted && !s.isRemoved(c.Record, records) {
-			offered := origin{c.SeqNo, witness.History.TruncateAfter(witness.CommittedSeqNo), witness.Summary.PurgeHorizon, uint64(s.exportID)}
+			offered := origin{c.SeqNo, witness.History.TruncateAfter(witness.CommittedSeqNo), s.findPurgeHorizon(c.witnessIndex), uint64(s.exportID)}
 			selected = append(selected, Selected{c.Record, offered.encodeOrigin()})
 		}
 	}
 	return selected
+}
+
+// findPurgeHorizon also asks the other copies of the history, because a log copy has no summary.
+func (s *Selector) findPurgeHorizon(copyIndex int) (horizon uint64) {
+	for otherIndex, comparison := range s.comparisons[copyIndex] {
+		if other := s.copies[otherIndex].Summary.PurgeHorizon; otherIndex == copyIndex || other <= comparison.CommonSeqNo {
+			horizon = max(horizon, other)
+		}
+	}
+	return horizon
 }
 
 func compareCandidates(a, b candidate) int {

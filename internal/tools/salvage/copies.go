@@ -28,7 +28,7 @@ func (s *sorter) addCopies(dataDirectory string, shardID protocol.ShardID) error
 		summary, hasAllTables := tables.ReadSummary(copyID)
 		c := recordmerge.Copy{
 			Summary: summary, CommittedSeqNo: max(summary.Applied.SeqNo, wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID)),
-			LastLossTerm: max(saved.GetHistoryId(), saved.GetUnverifiedTerm()), LastKnownTerm: saved.GetPrimaryTerm(),
+			LastLossTerm: getLastLossTerm(saved), LastKnownTerm: saved.GetPrimaryTerm(),
 		}
 		tableError := tables.VisitDocuments(copyID, func(stored *protocol.Document) {
 			c.CommittedSeqNo = max(c.CommittedSeqNo, stored.SeqNo)
@@ -69,9 +69,14 @@ func (s *sorter) addLogCopy(logDirectory string, copyID protocol.CopyID, saved *
 	}
 	s.copies = append(s.copies, recordmerge.Copy{
 		History: extendLineage(start, entries), CommittedSeqNo: max(start.Last.SeqNo, wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID)),
-		LastLossTerm: saved.GetHistoryId(), LastKnownTerm: saved.GetPrimaryTerm(),
+		LastLossTerm: getLastLossTerm(saved), LastKnownTerm: saved.GetPrimaryTerm(),
 	})
 	s.skipped = errors.Join(s.skipped, logError)
+}
+
+// getLastLossTerm returns recordmerge.Copy.LastLossTerm. saved may be nil.
+func getLastLossTerm(saved *protocol.Shard) uint64 {
+	return max(saved.GetHistoryId(), saved.GetUnverifiedTerm())
 }
 
 // extendLineage appends the entries after history.Last. They can have gaps, and a gap between two terms can hide a third.

@@ -23,3 +23,14 @@ func TestLogCopyContinuesABaseCopy(t *testing.T) {
 	assertRecords(t, "+a +b", baseDirectory)
 	assertRecords(t, "-a +b +c +d?", baseDirectory, logDirectory)
 }
+
+func TestEntryThatAnUnverifiedPrimaryReplacedIsUnconfirmedBesideALogCopy(t *testing.T) {
+	deposed, entries := createCopy(t, parseEntries("term1 +a -a"), 2, &protocol.Shard{PrimaryTerm: 1}), parseEntries("term1 +a term2 +b")
+	logDirectory := createCopy(t, entries[:1], 1, &protocol.Shard{PrimaryTerm: 2, UnverifiedTerm: 2})
+	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(logDirectory, "log")}, nil)
+	requireNoError(t, err)
+	log.CreateLogCopy(testShard, 2, lineage.Lineage{}.AppendEntries(entries[:3]))
+	log.Append(testShard, 2, entries[3:], 4)
+	requireNoError(t, log.Close())
+	assertRecords(t, "+a -a? +b", deposed, logDirectory)
+}
