@@ -12,6 +12,9 @@ import (
 const (
 	// A large partition has at least 1/largePartitionDivisor of the documents. Those of a retention normally have half as many.
 	largePartitionDivisor = 8
+	// Without a retention, the first earlyPartitionCount partitions use earlyPartitionDivisor, which covers a copy of 13 GB.
+	// A new primary then sends less than 10% of a rebuild again. See journal/full-nodes.md.
+	earlyPartitionDivisor, earlyPartitionCount = 16, 24
 	// maxClosedPartitionCount bounds the runs that a lookup checks.
 	maxClosedPartitionCount = 32
 )
@@ -34,7 +37,11 @@ func (p *primary) closeLargePartition() {
 		return
 	}
 	averageSize, closedCount := sizes.totalSize/sizes.count, uint64(len(logged.Closed))
-	isLarge := logged.Open.DocumentCount*averageSize >= minSize && logged.Open.DocumentCount*largePartitionDivisor >= logged.DocumentCount
+	divisor := uint64(largePartitionDivisor)
+	if p.retention.index.GetRetention() == 0 && closedCount < earlyPartitionCount {
+		divisor = earlyPartitionDivisor
+	}
+	isLarge := logged.Open.DocumentCount*averageSize >= minSize && logged.Open.DocumentCount*divisor >= logged.DocumentCount
 	if isLarge && closedCount < min(logged.DocumentCount*averageSize/minSize, maxClosedPartitionCount) && !p.isSealed() {
 		p.logEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
 	}
