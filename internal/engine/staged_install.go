@@ -32,6 +32,31 @@ func (e *Engine) DiscardStagedTables(copyID protocol.CopyID) {
 	_ = e.store.DiscardStagedTables(copyID, nil) // A copy that is not stored has none.
 }
 
+// StageLocalTables stages the closed partitions that this node still has in an earlier copy of the same shard.
+// They need no further space. It calls throttle between disk accesses.
+func (e *Engine) StageLocalTables(copyID protocol.CopyID, throttle func(size int) error) error {
+	c, shard, err := e.beginInstall(copyID)
+	if err != nil {
+		return err
+	}
+	defer e.endInstall(c)
+	if !slices.ContainsFunc(e.listCopies(), func(other *shardCopy) bool { return other != c && other.getShard() == shard }) {
+		return nil
+	}
+	if err := e.store.LinkClosedPartitions(copyID, throttle); !errors.Is(err, storage.ErrNotStored) {
+		return err
+	} else if err := e.commitUpdates(nil); err != nil {
+		return err
+	}
+	return e.store.LinkClosedPartitions(copyID, throttle)
+}
+
+func (c *shardCopy) getShard() protocol.ShardID {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.state.Shard
+}
+
 // prepareStaging deletes the staged tables that a snapshot with these tables does not need.
 func (e *Engine) prepareStaging(copyID protocol.CopyID, tables []TableInfo) error {
 	if errors.Is(e.store.DiscardStagedTables(copyID, tables), storage.ErrNotStored) && len(tables) > 0 {

@@ -280,9 +280,15 @@ func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Con
 }
 
 func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol.Position, err error) {
+	peer.job = s.startJob(peer, request, s.incoming)
+	defer peer.job.Finish()
+	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	var accepted []byte
 	var staged engine.StagedSizes
 	if request.isResumable {
+		if err := s.runWatched(peer, reportStall, func() error { return s.options.Engine.StageLocalTables(request.target, peer.recordLocalRead) }); err != nil {
+			return applied, err
+		}
 		accepted = encodeStagedSizes(s.options.Engine.GetStagedSizes(request.target))
 		staged, _ = decodeStagedSizes(accepted) // The sender omits only the tables that fit into the frame.
 	}
@@ -299,9 +305,6 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	if err := peer.writeFrame(frameAccepted, accepted); err != nil {
 		return applied, err
 	}
-	peer.job = s.startJob(peer, request, s.incoming)
-	defer peer.job.Finish()
-	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	err = s.runWatched(peer, reportStall, func() (err error) {
 		if request.isResumable {
 			applied, err = s.options.Engine.ResumeInstall(request.target, staged, peer, peer.recordLocalRead)

@@ -28,16 +28,28 @@ type rebuildFixture struct {
 	copySize        uint64
 }
 
-// startRebuild returns once 70% of the copy have been sent.
-func startRebuild(t *testing.T) *rebuildFixture {
+// startFilledShard returns a shard with copies of 12 MB, whose closed partitions are merged.
+func startFilledShard(t *testing.T, replicaCount int) *rebuildFixture {
 	t.Parallel()
 	f := &rebuildFixture{t: t, Cluster: testcluster.Start(t, devcluster.Options{ControllerCount: 1, NodeFlags: []string{
 		"--min-partition-size=1MiB", "--recovery-rate=4MiB", "--log-segment-size=128KiB", "--log-retention-size=256KiB",
 	}})}
-	f.RequireIndex("scans", 1, 1)
+	f.RequireIndex("scans", 1, replicaCount)
 	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/deleted?timeout=60s", fmt.Sprintf(`{"signature": %q}`, erasedText))
-	random, padding := rand.NewChaCha8([32]byte{}), make([]byte, 3000)
-	for batch := range 40 {
+	f.writeBatches(0, 40)
+	f.RequireGreen()
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It flushes, and discards the log.
+	primary, replicas := f.RequireCopies("scans", 0)
+	for _, node := range append(replicas, primary) {
+		f.waitForSealedPartitions(node)
+	}
+	f.primary, f.copySize = primary, f.getReport(primary).Copies[0].SizeBytes
+	return f
+}
+
+func (f *rebuildFixture) writeBatches(firstBatch, endBatch int) {
+	random, padding := rand.NewChaCha8([32]byte{byte(firstBatch)}), make([]byte, 3000)
+	for batch := firstBatch; batch < endBatch; batch++ {
 		var body strings.Builder
 		for i := range 100 {
 			_, _ = random.Read(padding)
@@ -45,14 +57,14 @@ func startRebuild(t *testing.T) *rebuildFixture {
 		}
 		f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_bulk?timeout=60s", body.String())
 	}
-	f.RequireGreen()
-	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It flushes, and discards the log.
+}
+
+// startRebuild returns once 70% of the copy have been sent to a third node.
+func startRebuild(t *testing.T) *rebuildFixture {
+	f := startFilledShard(t, 1)
 	primary, replicas := f.RequireCopies("scans", 0)
 	isTarget := func(node *devcluster.Process) bool { return node != primary && node != replicas[0] }
-	f.primary, f.target = primary, f.GetNodes()[slices.IndexFunc(f.GetNodes(), isTarget)]
-	f.waitForSealedPartitions(primary)
-	f.waitForSealedPartitions(replicas[0])
-	f.copySize = f.getReport(primary).Copies[0].SizeBytes
+	f.target = f.GetNodes()[slices.IndexFunc(f.GetNodes(), isTarget)]
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.number_of_replicas":2}`)
 	testcluster.WaitUntil(t, func(context.Context) error {
 		if sentSize := f.getReport(primary).SnapshotBytes; sentSize < f.copySize*7/10 {
@@ -96,15 +108,18 @@ func (f *rebuildFixture) waitUntilNothingIsStaged() {
 	})
 }
 
+func (f *rebuildFixture) sumSentSizes() (sentSize uint64) {
+	for _, node := range f.GetNodes() {
+		sentSize += f.getReport(node).SnapshotBytes
+	}
+	return sentSize
+}
+
 // requireResumption counts earlierSize for a sender that has been restarted.
 func (f *rebuildFixture) requireResumption(earlierSize uint64) {
 	f.RequireGreen()
 	f.RequireEqualCopies()
-	sentSize := earlierSize
-	for _, node := range f.GetNodes() {
-		sentSize += f.getReport(node).SnapshotBytes
-	}
-	if sentSize > f.copySize*11/10 {
+	if sentSize := earlierSize + f.sumSentSizes(); sentSize > f.copySize*11/10 {
 		f.t.Errorf("%d bytes were sent for a copy of %d, expected at most 10%% more", sentSize, f.copySize)
 	}
 	f.waitUntilNothingIsStaged()
@@ -157,4 +172,32 @@ func TestIndexDeletionErasesStagedTables(t *testing.T) {
 	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
 	f.RequireNoError(f.target.Start())
 	f.waitUntilNothingIsStaged()
+}
+
+func TestReturningNodeReceivesOnlyThePartitionsThatItLacks(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f := startFilledShard(t, 2)
+	_, replicas := f.RequireCopies("scans", 0)
+	f.target = replicas[0]
+	earlierSize := f.sumSentSizes() - f.getReport(f.target).SnapshotBytes
+	f.target.Kill()
+	f.writeBatches(40, 44)
+	// The merge trims the log of the running nodes, although it reports the one that is down.
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
+	f.RequireNoError(f.target.Start())
+	f.RequireGreen()
+	f.RequireEqualCopies()
+	sentSize, copySize := f.sumSentSizes()-earlierSize, f.getReport(f.primary).Copies[0].SizeBytes
+	t.Logf("%d bytes were sent for a copy of %d", sentSize, copySize)
+	if sentSize == 0 || sentSize > copySize*3/10 {
+		t.Error("expected a transfer of at most 30% of the copy")
+	}
+	f.waitUntilNothingIsStaged()
+	testcluster.WaitUntil(t, func(context.Context) error {
+		if paths, _ := filepath.Glob(filepath.Join(f.target.DataDirectory, "engine", "*.manifest")); len(paths) != 1 {
+			return fmt.Errorf("the node has %q, expected one copy", paths)
+		}
+		return nil
+	})
+	f.RequireEqualCopies()
 }

@@ -126,7 +126,7 @@ func (s *Store) StageTable(copyID protocol.CopyID, info table.Info, stagedSize i
 	prefix := &stagedReader{throttle: throttle}
 	defer func() {
 		if prefix.hasFailed || errors.Is(err, table.ErrHashMismatch) {
-			s.deleteStagedTable(previous)
+			s.rejectStagedTable(copyID, previous)
 		} else {
 			s.addStagedTable(copyID, info.Hash, previous)
 		}
