@@ -65,6 +65,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [The storage engine of `c95852f`](engine.md)
 - [One engine](one-engine.md)
 - [Full nodes](full-nodes.md), [their review](review-of-full-nodes.md) and [their port](full-nodes-port.md)
+- [Rebuilds that send only what is missing](rebuilds.md)
 - [Lookups beyond the memory budget](key-filters.md)
 - [The engine's budgets: memory, disk space and written bytes](engine-budgets.md)
 - [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
