@@ -209,6 +209,9 @@ func (c *checker) checkForkedDrop(p *nodeProcess, stored *storedCopy) {
 		return
 	}
 	lastWrite := stored.buildLog(stored.committed).lastWrite
+	if stored.isLogCopy && lastWrite != nil && lastWrite.entry.SeqNo <= stored.flushed.applied.SeqNo {
+		return // The write precedes the log copy's start, so that copy never had it.
+	}
 	if !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
 		other := c.world.nodesByID[member.NodeId].disk.findCopy(member.Id)
 		return other != nil && other.buildLog(0).last.startsWith(lastWrite)

@@ -81,13 +81,25 @@ func (s *session) repeatRegistration(current uint64) {
 	})
 }
 
+// hasUnsavedAcceptance reports whether accept-data-loss has made node a sole member under an incarnation that the node stopped
+// before saving. The control plane cannot know that this primary never served, so the operator must repeat the command.
+func (c *checker) hasUnsavedAcceptance(node protocol.NodeID) bool {
+	for shard := range c.state.IterateShards {
+		if primary := shard.GetPrimary(); len(shard.InSync) == 1 && primary.GetNodeId() == node && shard.HistoryId == shard.PrimaryTerm &&
+			primary.VerifiedIncarnation > c.world.nodesByID[node].disk.getStamp().GetIncarnation() {
+			return true
+		}
+	}
+	return false
+}
+
 // checkMarks verifies that no crash, damage or delayed message makes the control plane take a disk for an old one.
 func (c *checker) checkMarks(delta *protocol.StateDelta) {
 	for _, record := range delta.GetNodes() {
 		if record.OldDisk.GetFirstIncarnation() != record.Incarnation {
 			continue
 		}
-		if c.world.countEvent("old disk detected"); !c.world.stampHistories[record.Id].hasRegressed {
+		if c.world.countEvent("old disk detected"); !c.world.stampHistories[record.Id].hasRegressed && !c.hasUnsavedAcceptance(record.Id) {
 			reportViolation("P1", "the copies of node %s are marked, although its disk was never replaced: {%v}", record.Name, record.OldDisk)
 		}
 	}
