@@ -38,6 +38,9 @@ type classState struct {
 	// servesNewest reverses the order until the queue is empty. New requests then have a low latency both during
 	// and right after an overload, and no work goes to clients that are about to time out.
 	servesNewest bool
+	// hasAbandonedOldest means that the oldest credit's client has disconnected in this period, and servesNewestInPeriod
+	// that one did in the previous period. The order is then reversed only for this one, because a saturated queue never empties.
+	hasAbandonedOldest, servesNewestInPeriod bool
 	// nextPart is queued, and belongs to the request that was served last. A request is useful only as a whole.
 	nextPart *Credit
 }
@@ -200,8 +203,9 @@ func (s *Scheduler) unlinkCredit(credit *Credit) {
 		if state.nextPart == credit {
 			state.nextPart = nil
 		}
-		state.queue.removeCredit(credit)
-		state.servesNewest = state.servesNewest && state.queue.length > 0
+		if state.queue.removeCredit(credit); state.queue.length == 0 {
+			state.servesNewest, state.servesNewestInPeriod, state.hasAbandonedOldest = false, false, false
+		}
 	} else if credit.state == creditHeld {
 		s.held.removeCredit(credit)
 		s.chargeCredit(credit, -1)
@@ -248,7 +252,7 @@ func (s *Scheduler) Flush(effects Effects) {
 
 // selectNext returns a credit of a queue that is not empty. The caller must remove it.
 func (c *classState) selectNext() *Credit {
-	if !c.servesNewest {
+	if !c.servesNewest && !c.servesNewestInPeriod {
 		return c.queue.first
 	}
 	credit := cmp.Or(c.nextPart, c.queue.last)
@@ -286,6 +290,11 @@ func (s *Scheduler) Tick(effects Effects) {
 	}
 	if hasNewStall || elapsed >= updateInterval {
 		s.reviewQueues(effects)
+	}
+	if elapsed >= updateInterval {
+		for i := range s.classes {
+			s.classes[i].servesNewestInPeriod, s.classes[i].hasAbandonedOldest = s.classes[i].hasAbandonedOldest, false
+		}
 	}
 }
 

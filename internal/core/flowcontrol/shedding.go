@@ -74,13 +74,16 @@ func (s *Scheduler) hasWaitExpired(credit *Credit) bool {
 }
 
 // refuseIfAbandoned refuses a queued credit whose client has disconnected. The next ones would be granted just before
-// their clients time out too, so the class then serves the newest.
+// their clients time out too, so the class serves the newest in the next period. It returns to the oldest once that
+// credit's client still waits, which the requests of other clients would otherwise starve.
 func (s *Scheduler) refuseIfAbandoned(credit *Credit, effects Effects) (isRefused bool) {
 	class := credit.queueClass
 	if class > ClassBatch && class != classHot || s.now-credit.stateTime < minAbandonedWait || credit.Client == nil || !credit.Client.IsDisconnected() {
 		return false
 	}
-	s.classes[class].servesNewest = true
+	if state := &s.classes[class]; state.queue.first == credit {
+		state.hasAbandonedOldest = true
+	}
 	s.refuseCredit(credit, effects)
 	return true
 }
