@@ -42,7 +42,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Failure detection and promotion](failure-detection.md)
 - [Failure detection from evidence](evidence-based-detection.md)
 - [Slow machines](slow-machines.md)
-- [A cheap leader change](leader-change.md)
+- [A cheap leader change](leader-change.md), and [its early election with six controllers](early-election-with-six-controllers.md)
 - [Flapping nodes](flapping-nodes.md)
 - [Placement](placement.md)
 - [Placement by free space](placement-by-free-space.md)

@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	electionPollInterval = 5 * time.Millisecond
 	// electionJitterFactor times the recent lateness of the leader's heartbeats extends the tolerated silence.
 	electionJitterFactor = 3
+	// withdrawalTerm in a pre-vote request says that the candidate has given up, and returns the grant.
+	withdrawalTerm = 0
+	// refusalWaitMargin is added to the time for which a candidate still waits for grants after its first refusal.
+	refusalWaitMargin = 2 * time.Millisecond
 )
 
 var errEarlyElectionRefused = errors.New("early election is refused")
@@ -97,10 +102,10 @@ func (e *electionMonitor) grantPreVote(candidateID string) bool {
 	return true
 }
 
-func (e *electionMonitor) releaseOwnPreVote() {
+func (e *electionMonitor) releasePreVote(candidateID string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.candidateID == e.member.self.Id {
+	if e.candidateID == candidateID {
 		e.grantEndTime = 0
 	}
 }
@@ -108,6 +113,10 @@ func (e *electionMonitor) releaseOwnPreVote() {
 // handlePreVote refuses a candidate that would lose this member's Raft vote.
 func (e *electionMonitor) handlePreVote(candidateID string, request *raft.RequestPreVoteRequest) (any, error) {
 	m := e.member
+	if request.Term == withdrawalTerm {
+		e.releasePreVote(candidateID)
+		return nil, errEarlyElectionRefused
+	}
 	isLogCurrent := protocol.Position{Term: request.LastLogTerm, SeqNo: request.LastLogIndex}.Compare(m.getLastPosition()) >= 0
 	if err := m.checkVote(request.Term, request.LastLogTerm, request.LastLogIndex); err != nil {
 		return nil, err
@@ -133,13 +142,16 @@ func (e *electionMonitor) runChecks() {
 			continue
 		}
 		// The first delay also lets a member that was paused read the heartbeats in its sockets.
-		delay, endTime := time.Duration(1+rank)*electionPollInterval, time.Now().Add(m.options.ElectionTimeout)
-		for ; timeutil.SleepFor(m.ctx, delay) && time.Now().Before(endTime); delay = electionPollInterval {
+		// After a failed attempt it separates the candidates that have split the grants.
+		rankDelay, endTime := time.Duration(1+rank)*electionPollInterval, time.Now().Add(m.options.ElectionTimeout)
+		for delay := rankDelay; timeutil.SleepFor(m.ctx, delay) && time.Now().Before(endTime); {
+			delay = electionPollInterval
 			if m.raft.State() != raft.Follower || !e.grantPreVote(m.self.Id) {
 				continue
 			}
 			if term := m.raft.CurrentTerm(); !e.collectPreVotes(voters, term+1) || m.raft.CurrentTerm() != term {
-				e.releaseOwnPreVote()
+				e.releasePreVote(m.self.Id)
+				delay = rankDelay
 				continue
 			}
 			m.options.Logger.Info("starting an election because a majority does not hear the leader")
@@ -157,29 +169,56 @@ func (e *electionMonitor) collectPreVotes(voters []*wire.Member, term uint64) bo
 	if m.checkVote(term, last.Term, last.SeqNo) != nil { // A sole voter would win without a call.
 		return false
 	}
-	request := &raft.RequestPreVoteRequest{Term: term, LastLogTerm: last.Term, LastLogIndex: last.SeqNo}
 	peers := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.Member) bool { return voter.Id == m.self.Id || voter.Id == string(leaderID) })
-	results := make(chan error, len(peers))
+	return collectGrants(peers, len(voters)/2, e.getMaxHeartbeatInterval(), func(peer *wire.Member, isWithdrawal bool) error {
+		request := &raft.RequestPreVoteRequest{Term: term, LastLogTerm: last.Term, LastLogIndex: last.SeqNo}
+		if isWithdrawal {
+			request.Term = withdrawalTerm
+		}
+		return m.callForVote(formatRaftAddress(peer), wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION, term, last.Term, last.SeqNo,
+			request, &raft.RequestPreVoteResponse{})
+	})
+}
+
+// collectGrants reports whether missingCount of the peers grant a pre-vote within timeout. Otherwise it withdraws from those that did.
+//
+// While a rack with two of six voters is silent, a candidate needs every other grant. So it gives up soon after one
+// refusal instead of waiting for the silent peers, and it leaves no grant reserved that would block the next candidate.
+func collectGrants(peers []*wire.Member, missingCount int, timeout time.Duration, callPeer func(peer *wire.Member, isWithdrawal bool) error) (hasWon bool) {
+	results, decided := make(chan error, len(peers)), make(chan struct{})
+	defer close(decided)
 	for _, peer := range peers {
 		go func() {
-			results <- m.callForVote(formatRaftAddress(peer), wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION, term, last.Term, last.SeqNo,
-				request, &raft.RequestPreVoteResponse{})
+			err := callPeer(peer, false)
+			results <- err
+			<-decided
+			if err == nil && !hasWon {
+				_ = callPeer(peer, true) // The grant also expires by itself.
+			}
 		}()
 	}
-	// A peer that has failed together with the leader must not delay the next attempt for callTimeout.
-	timeout := time.After(e.getMaxHeartbeatInterval())
-	missingCount := len(voters) / 2
+	startTime, timer := time.Now(), time.NewTimer(timeout)
+	defer timer.Stop()
+	hasRefusal := false
 	for pendingCount := len(peers); missingCount > 0 && pendingCount >= missingCount; pendingCount-- {
 		select {
 		case err := <-results:
 			if err == nil {
 				missingCount--
+			} else if elapsed := time.Since(startTime); !hasRefusal && isRefusal(err) {
+				hasRefusal = true
+				timer.Reset(min(elapsed+refusalWaitMargin, timeout-elapsed))
 			}
-		case <-timeout:
+		case <-timer.C:
 			return false
 		}
 	}
 	return missingCount == 0
+}
+
+// isRefusal distinguishes a peer's answer from a failed connection, whose speed says nothing about the other peers' answers.
+func isRefusal(err error) bool {
+	return strings.Contains(err.Error(), errEarlyElectionRefused.Error())
 }
 
 // checkLeader reports that a node needs the leader.

@@ -11,6 +11,7 @@ import (
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
@@ -66,7 +67,7 @@ func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {
 	requireGrant(0, "self", false)
 	requireGrant(11*time.Hour, "self", true)
 	requireGrant(0, "b", false)
-	e.releaseOwnPreVote()
+	e.releasePreVote("self")
 	requireGrant(0, "b", true)
 
 	e.recordLeaderContact(connection)
@@ -74,6 +75,31 @@ func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {
 	requireGrant(0, "b", false)
 	e.recordClosedConnection(connection)
 	requireGrant(0, "b", true)
+}
+
+func TestRefusedCandidateReturnsItsGrantsWithoutWaitingForSilentPeers(t *testing.T) {
+	m := &member{options: Options{ElectionTimeout: time.Hour}, self: &wire.Member{Id: "granting"}}
+	voter := &electionMonitor{member: m, startTime: time.Now(), isLeaderClosed: true}
+	peers, hasGranted := []*wire.Member{{Id: "granting"}, {Id: "refusing"}, {Id: "silent"}}, make(chan struct{})
+	hasWon := collectGrants(peers, 2, testTimeout, func(peer *wire.Member, isWithdrawal bool) (err error) {
+		switch {
+		case isWithdrawal:
+			_, err = voter.handlePreVote("first", &raft.RequestPreVoteRequest{Term: withdrawalTerm})
+		case peer.Id == "granting":
+			voter.grantPreVote("first")
+			close(hasGranted)
+		case peer.Id == "refusing":
+			<-hasGranted
+			err = errEarlyElectionRefused
+		default: // It would complete the majority, but only just before the timeout.
+			timeutil.SleepFor(t.Context(), testTimeout*9/10)
+		}
+		return err
+	})
+	if hasWon {
+		t.Fatal("the candidate has waited for the silent peer")
+	}
+	waitUntil(t, "the voter grants the next candidate", func() bool { return voter.grantPreVote("second") })
 }
 
 func TestProbesAreAnsweredWhileAStateIsApplied(t *testing.T) {
