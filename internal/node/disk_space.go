@@ -84,7 +84,7 @@ func (s *storage) measureDiskSpace() (availableSize int64) {
 // sendDiskReports tells the control plane which copies fit on this node.
 func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
-		report := &protocol.DiskReport{}
+		report := &protocol.DiskReport{TransientSize: s.engine.GetTransientSize()}
 		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
 		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {

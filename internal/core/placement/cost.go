@@ -42,9 +42,10 @@ func (p *Planner) updateUtilizationLimits() {
 	p.limits.high = max(p.limits.low+highLimitMargin, minHighLimit)
 }
 
-// computeCapacity returns the bytes that a node's copies can take in all, which is at least 1.
+// computeCapacity returns the bytes that a node's copies can take in all, which is at least 1. It includes the space
+// of running merges, or each large merge would move copies away, and its end would move them back.
 func computeCapacity(report *protocol.DiskReport) int64 {
-	capacity := report.GetAvailableSize()
+	capacity := report.GetAvailableSize() + report.GetTransientSize()
 	for _, size := range report.GetCopySizes() {
 		capacity += size
 	}

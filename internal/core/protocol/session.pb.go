@@ -520,7 +520,9 @@ type DiskReport struct {
 	// What new copies may take, in bytes.
 	AvailableSize int64 `protobuf:"varint,1,opt,name=available_size,json=availableSize,proto3" json:"available_size,omitempty"`
 	// Bytes by copy id. A copy that is being installed has its final size. Small copies are left out.
-	CopySizes     map[uint64]int64 `protobuf:"bytes,2,rep,name=copy_sizes,json=copySizes,proto3" json:"copy_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CopySizes map[uint64]int64 `protobuf:"bytes,2,rep,name=copy_sizes,json=copySizes,proto3" json:"copy_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The bytes that running merges and obsolete tables take for now, and that neither field above counts.
+	TransientSize int64 `protobuf:"varint,3,opt,name=transient_size,json=transientSize,proto3" json:"transient_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (x *DiskReport) GetCopySizes() map[uint64]int64 {
 		return x.CopySizes
 	}
 	return nil
+}
+
+func (x *DiskReport) GetTransientSize() int64 {
+	if x != nil {
+		return x.TransientSize
+	}
+	return 0
 }
 
 // LatencyReport covers the time since a node's previous one. Only a node with traffic sends it.
@@ -1099,12 +1108,13 @@ const file_session_proto_rawDesc = "" +
 	"\vRestoration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
-	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xb4\x01\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xdb\x01\n" +
 	"\n" +
 	"DiskReport\x12%\n" +
 	"\x0eavailable_size\x18\x01 \x01(\x03R\ravailableSize\x12A\n" +
 	"\n" +
-	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x1a<\n" +
+	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x12%\n" +
+	"\x0etransient_size\x18\x03 \x01(\x03R\rtransientSize\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"r\n" +

@@ -25,6 +25,28 @@ func (s *Store) measureDiskSpace() diskSpace {
 	return space
 }
 
+// GetTransientSize returns the size of the files that GetSize omits: the outputs of running merges, and obsolete tables.
+func (s *Store) GetTransientSize() (size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.merges.running {
+		size += m.writtenSize.Load()
+	}
+	for _, c := range s.copies {
+		for _, r := range c.obsoleteRuns {
+			if !r.isDeletionQueued.Load() {
+				size += int64(r.getStoredSize())
+			}
+		}
+	}
+	s.deleter.mutex.Lock()
+	defer s.deleter.mutex.Unlock()
+	for _, queued := range s.deleter.queue {
+		size += queued.size
+	}
+	return size
+}
+
 // estimateOutputSize returns the stored size of the merge's result. It requires the store's mutex.
 func (m *merge) estimateOutputSize() int64 {
 	size := float64(sumStoredSizes(m.inputs))
