@@ -15,6 +15,7 @@ var constantAnswers = []struct{ requestLine, outcome, path, expected string }{
 	{"OPTIONS /", "200", "", ""},
 	{"GET /_syncset/live", "200", "live", "true"},
 	{"GET /_syncset/ready", "200", "ready", "true"},
+	{"GET /_syncset/in_sync", "200", "in_sync", "true"},
 	{"GET /_cluster/health", "200", "number_of_nodes", "4"},
 	{"GET /_nodes/http", "200", "cluster_name", "syncset"},
 	{"GET /_cat/health?format=json", "200", `0.node\.total`, "4"},

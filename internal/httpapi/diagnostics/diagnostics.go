@@ -28,6 +28,8 @@ func NewRoutes(backend service.Backend) []rest.Route {
 			Handle: func(call *rest.Call) error { return call.WriteJSON(map[string]bool{"live": true}) }},
 		{Name: "readiness", Methods: getOrHead, Paths: []string{"/_syncset/ready"}, Role: rest.RoleNone, IgnoresQuery: true,
 			Handle: func(call *rest.Call) error { return reportReadiness(call, backend) }},
+		{Name: "in_sync", Methods: getOrHead, Paths: []string{"/_syncset/in_sync"}, Role: rest.RoleNone, IgnoresQuery: true,
+			Handle: func(call *rest.Call) error { return reportInSync(call, backend) }},
 		{Name: "profiler", Methods: []string{http.MethodGet}, Paths: []string{profilerPath, profilerPath + "/{profile}"},
 			Role: rest.RoleAdmin, Parameters: []string{"seconds", "debug", "gc"}, Handle: serveProfile},
 	}
