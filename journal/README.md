@@ -101,6 +101,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Credentials for 20,000 scanners](scanner-credentials.md)
 - [Revoked users, passwords and the log of changes](revoked-logins.md)
 - [Configuration, monitoring and the runbook](operations.md)
+- [Kubernetes manifests without Kubernetes](kubernetes.md)
 - [Health is never reported as better than it is](health-faults.md)
 - [One classification of what a shard serves](shard-classification.md)
 
