@@ -46,7 +46,7 @@ func newInitCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				printLayoutWarnings(command, controllerclient.ListControllers(ctx, endpoint, flags.addresses))
+				printLayoutWarnings(command, controllerclient.ListControllers(ctx, endpoint, flags.addresses), clusterVersion)
 				format := "Cluster %s already exists.\n"
 				if isCreated {
 					format = "Created cluster %s.\n"
@@ -70,13 +70,13 @@ func newInitCommand() *cobra.Command {
 }
 
 // printLayoutWarnings ignores what the controllers wait for, because some have not heard from the first leader yet.
-func printLayoutWarnings(command *cobra.Command, controllers []*protocol.ControllerInfo) {
+func printLayoutWarnings(command *cobra.Command, controllers []*protocol.ControllerInfo, clusterVersion uint32) {
 	for _, info := range controllers {
 		if !strings.HasPrefix(info.Problem, wire.ProblemUnreachable) {
 			info.Problem = ""
 		}
 	}
-	problems, warnings := operations.FindElectionRisks(controllers)
+	problems, warnings := operations.FindElectionRisks(controllers, clusterVersion)
 	for _, risk := range slices.Concat(problems, warnings) {
 		command.PrintErrln(admin.ReplaceUnprintable("Warning: " + risk.Description + " " + risk.Remedy))
 	}

@@ -71,5 +71,6 @@ func (gatewayRole) handleAppliedState(*cluster.State, []protocol.ShardID) {}
 func (gatewayRole) addToReport(*service.NodeReport)                       {}
 func (gatewayRole) IsStateBlocked() bool                                  { return false }
 func (gatewayRole) isLocalDiskFull() bool                                 { return false }
+func (gatewayRole) isDiskHung() bool                                      { return false }
 func (gatewayRole) countBackgroundJobs() int                              { return 0 }
 func (gatewayRole) close() error                                          { return nil }

@@ -17,5 +17,6 @@ func getEnforcedGrants(mesh *transport.Mesh, peer protocol.NodeID, state *cluste
 
 // isAllowedForAnyGateway admits the queries of the health endpoints, and the saving of a committed state.
 func (q nodeQuery) isAllowedForAnyGateway() bool {
-	return q == nodeQuery{AsksStateVersion: q.AsksStateVersion} || q == nodeQuery{CheckedShardIDs: q.CheckedShardIDs} || q == nodeQuery{SavedStateVersion: q.SavedStateVersion}
+	return q == nodeQuery{AsksStateVersion: q.AsksStateVersion} || q == nodeQuery{CheckedShardIDs: q.CheckedShardIDs, CheckedNodeID: q.CheckedNodeID} ||
+		q == nodeQuery{SavedStateVersion: q.SavedStateVersion}
 }

@@ -45,6 +45,12 @@ func (s *storage) isFlushOverdue() bool {
 	return timeoutCount >= flushTimeoutFactor || timeoutCount >= blockingFlushTimeoutFactor && s.engine.GetPressure() != engine.PressureNone
 }
 
+// isDiskHung is a stall that blocks writes, and that has lasted too long for a disk that is merely slow.
+func (s *storage) isDiskHung() bool {
+	return s.log.GetPendingSyncDuration()-s.getTransferTime() >= hangTimeoutFactor*s.options.FailureTimeout ||
+		s.isFlushOverdue() && s.engine.GetPressure() != engine.PressureNone
+}
+
 func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	now := getUptime(time.Now())
 	iterationStart := s.health.iterationStart.Load()

@@ -41,6 +41,8 @@ type nodeQuery struct {
 	ErasesLog         bool   `json:"erases_log,omitempty"`
 	// The lists are pointers so that queries are comparable.
 	CheckedShardIDs *[]protocol.ShardID `json:"checked_shard_ids,omitempty"`
+	// CheckedNodeID asks the receiver to pass CheckedShardIDs on to that node.
+	CheckedNodeID protocol.NodeID `json:"checked_node_id,omitempty"`
 	// DiscardedShardIDs asks the node to delete the quarantined entries of these shards. Release 0.4.0 answers with its report.
 	DiscardedShardIDs *[]protocol.ShardID `json:"discarded_shard_ids,omitempty"`
 
@@ -52,8 +54,9 @@ type nodeAnswer struct {
 	Report       *service.NodeReport `json:"report,omitempty"`
 	Checksum     service.Checksum    `json:"checksum"`
 	StateVersion uint64              `json:"state_version,omitempty"`
-	// IsDiskFull accompanies StateVersion.
+	// IsDiskFull and IsDiskHung accompany StateVersion.
 	IsDiskFull *bool `json:"is_disk_full,omitempty"`
+	IsDiskHung bool  `json:"is_disk_hung,omitempty"`
 
 	PrimaryReports []cluster.PrimaryReport     `json:"primary_reports,omitempty"`
 	Repository     *service.RepositoryResponse `json:"repository,omitempty"`
@@ -70,6 +73,7 @@ type storageQuerier interface {
 	answerStorageQuery(ctx context.Context, query nodeQuery) (nodeAnswer, error)
 	addToReport(report *service.NodeReport)
 	isLocalDiskFull() bool
+	isDiskHung() bool
 }
 
 // queryService sends queries to any node, including this one, and answers those that it receives.
@@ -107,7 +111,7 @@ func (q *queryService) GetAppliedStateVersion(ctx context.Context, node protocol
 func (q *queryService) ProbeNode(ctx context.Context, node protocol.NodeID) (service.NodeProbe, error) {
 	q.inbox.postFunction(func(plane *dataplane.Plane) { plane.CompareStates(node) })
 	answer, err := q.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
-	return service.NodeProbe{StateVersion: answer.StateVersion, IsDiskFull: answer.IsDiskFull}, err
+	return service.NodeProbe{StateVersion: answer.StateVersion, IsDiskFull: answer.IsDiskFull, IsDiskHung: answer.IsDiskHung}, err
 }
 
 // GetChecksum implements service.Backend.
@@ -250,7 +254,10 @@ func (q *queryService) answerQuery(ctx context.Context, query nodeQuery) nodeAns
 			}
 			return q.states.GetState()
 		})
-		return nodeAnswer{StateVersion: cmp.Or(state, &cluster.State{}).Version, IsDiskFull: new(q.storage.isLocalDiskFull())}
+		return nodeAnswer{StateVersion: cmp.Or(state, &cluster.State{}).Version, IsDiskFull: new(q.storage.isLocalDiskFull()), IsDiskHung: q.storage.isDiskHung()}
+	}
+	if query.CheckedNodeID != 0 {
+		return q.relayServiceCheck(ctx, query)
 	}
 	answer, err := q.storage.answerStorageQuery(ctx, query)
 	if err != nil {

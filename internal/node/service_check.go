@@ -13,12 +13,40 @@ import (
 	"syncset/internal/timeutil"
 )
 
-const serviceCheckPollInterval = 5 * time.Millisecond
+const (
+	serviceCheckPollInterval = 5 * time.Millisecond
+	relayedCheckTimeout      = 2 * service.PrimaryCheckTimeout
+)
 
 // CheckPrimaries implements service.Backend. A release that does not know the query answers without reports.
-func (q *queryService) CheckPrimaries(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error) {
-	answer, err := q.queryNode(ctx, node, nodeQuery{CheckedShardIDs: &shardIDs})
-	return answer.PrimaryReports, err
+func (q *queryService) CheckPrimaries(ctx context.Context, node, relay protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queries := map[protocol.NodeID]nodeQuery{node: {CheckedShardIDs: &shardIDs}}
+	if relay != 0 {
+		queries[relay] = nodeQuery{CheckedShardIDs: &shardIDs, CheckedNodeID: node}
+	}
+	results := make(chan []cluster.PrimaryReport, len(queries))
+	for receiver, query := range queries {
+		go func() {
+			answer, _ := q.queryNode(ctx, receiver, query) // A failed query has no reports.
+			results <- answer.PrimaryReports
+		}()
+	}
+	for range queries {
+		if reports := <-results; len(reports) > 0 {
+			return reports, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// relayServiceCheck answers a query with CheckedNodeID.
+func (q *queryService) relayServiceCheck(ctx context.Context, query nodeQuery) nodeAnswer {
+	ctx, cancel := context.WithTimeout(ctx, relayedCheckTimeout)
+	defer cancel()
+	answer, _ := q.queryNode(ctx, query.CheckedNodeID, nodeQuery{CheckedShardIDs: query.CheckedShardIDs}) // A failed query has no reports.
+	return nodeAnswer{PrimaryReports: answer.PrimaryReports}
 }
 
 // runServiceCheck omits the primaries whose members have not replied within service.PrimaryCheckTimeout.

@@ -51,6 +51,7 @@ func (s *storage) waitForRegistration(ctx context.Context) error {
 
 func (s *storage) addToReport(report *service.NodeReport) {
 	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
+	report.IsDiskHung = s.isDiskHung()
 	report.IsStoppedForRecovery = queryPlane(s.inbox, func(plane *dataplane.Plane) bool { return s.states.GetState() != nil && !plane.Copies.IsServing() })
 	report.Quarantine = s.quarantine.buildReport()
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()

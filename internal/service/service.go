@@ -75,7 +75,8 @@ type Backend interface {
 	// ProbeNode is GetAppliedStateVersion with the state of the node's disk.
 	ProbeNode(ctx context.Context, node protocol.NodeID) (NodeProbe, error)
 	// CheckPrimaries asks any node, even one that is listed as down, which of its primaries among shardIDs reach all their members.
-	CheckPrimaries(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error)
+	// Unless relay is zero, the query also goes through that node.
+	CheckPrimaries(ctx context.Context, node, relay protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error)
 	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
 	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
 	// GetChecksum waits for the checksum that a copy on any node computes for the
@@ -101,6 +102,8 @@ type NodeProbe struct {
 	StateVersion uint64
 	// IsDiskFull is nil if the node's release does not report it.
 	IsDiskFull *bool
+	// IsDiskHung is as in NodeReport.
+	IsDiskHung bool
 }
 
 // NodeReport holds a node's statistics. Counters start at zero with the process.
@@ -110,6 +113,8 @@ type NodeReport struct {
 	DiskFreeBytes uint64  `json:"disk_free_bytes"`
 	IsDiskFull    bool    `json:"is_disk_full"`
 	PeerCount     int     `json:"peer_count"`
+	// IsDiskHung means that the disk has blocked the node's writes for several failure timeouts.
+	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// IsUnregistered marks a node that has reached no leader since it started, and so serves no shard.
 	IsUnregistered bool `json:"is_unregistered"`
 	// IsStoppedForRecovery marks a node that recover-cluster has stopped. It serves no shard until it registers again.

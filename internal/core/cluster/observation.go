@@ -17,6 +17,8 @@ type Observation struct {
 	HasLeader bool
 	// UnhealthyNodes holds the nodes with a full or stalled disk.
 	UnhealthyNodes map[protocol.NodeID]*protocol.NodeHealth
+	// HungNodes marks the nodes whose disks have blocked writes for so long that a leader would have removed their copies if it could.
+	HungNodes map[protocol.NodeID]bool
 	// PrimaryReports holds the answers for the shards of ListShardsInDoubt.
 	PrimaryReports map[protocol.ShardID]PrimaryReport
 }
@@ -57,8 +59,8 @@ func (o *Observation) ClassifyShard(shard *protocol.Shard) ShardService {
 	return service
 }
 
-// classifyByState takes a node that is listed as down to be stopped. A member with a full disk stays in sync, and makes the
-// primary refuse writes. Without a leader every member must be up, because none can be removed, and nothing else confirms a read.
+// classifyByState takes a node that is listed as down to be stopped. A working member with a full or hung disk
+// stops the writes. Without a leader every member must be up, because none can be removed, and nothing else confirms a read.
 func (o *Observation) classifyByState(shard *protocol.Shard) ShardService {
 	if !o.IsPrimaryAvailable(shard) || shard.IsRestoring {
 		return ShardService{}
@@ -66,10 +68,10 @@ func (o *Observation) classifyByState(shard *protocol.Shard) ShardService {
 	if !o.HasLeader && o.isInDoubt(shard) {
 		return ShardService{HasPrimary: true}
 	}
-	hasFullDisk := slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		return o.IsMemberWorking(member) && o.UnhealthyNodes[member.NodeId].GetIsDiskFull()
+	hasUnusableDisk := slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return o.IsMemberWorking(member) && (o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || o.HungNodes[member.NodeId])
 	})
-	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasFullDisk && o.CountWorkingMembers(shard) >= int(shard.MinInSyncCopies)}
+	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasUnusableDisk && o.CountWorkingMembers(shard) >= int(shard.MinInSyncCopies)}
 }
 
 // isInDoubt reports whether a member is on a node that is listed as down. Such a member works if its primary reaches it.
@@ -80,7 +82,7 @@ func (o *Observation) isInDoubt(shard *protocol.Shard) bool {
 // hasMemberWithDiskProblem is needed because such a member still replies to its primary.
 func (o *Observation) hasMemberWithDiskProblem(shard *protocol.Shard) bool {
 	return slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		return o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || o.UnhealthyNodes[member.NodeId].GetIsDiskStalled()
+		return o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || o.UnhealthyNodes[member.NodeId].GetIsDiskStalled() || o.HungNodes[member.NodeId]
 	})
 }
 

@@ -74,7 +74,7 @@ func mergeDiskStates(unhealthyNodes map[protocol.NodeID]*protocol.NodeHealth, pr
 }
 
 // ObserveCluster returns the view for health reports. The leader supplies the current state and the full
-// disks. Without a leader nothing reports a failed node or a full disk, so this node probes the nodes itself. With
+// disks. Without a leader nothing reports a failed node or disk, so this node probes the nodes itself. With
 // isLocal it asks nobody.
 func (c *IndexResolver) ObserveCluster(isLocal bool) *cluster.Observation {
 	observation := &cluster.Observation{HasLeader: c.GetLeaderName() != ""}
@@ -84,16 +84,33 @@ func (c *IndexResolver) ObserveCluster(isLocal bool) *cluster.Observation {
 		observation.HasLeader = len(QueryNodes([]protocol.NodeID{c.GetNodeID()}, c.GetAppliedStateVersion)) > 0
 	}
 	observation.State = c.GetState()
-	if !isLocal {
-		observation.UnhealthyNodes = c.refreshedStatus.Load().GetUnhealthyNodes()
+	if isLocal {
+		return observation
 	}
-	if !observation.HasLeader && !isLocal {
-		silentNodes, probes := c.findSilentNodes()
+	observation.UnhealthyNodes = c.refreshedStatus.Load().GetUnhealthyNodes()
+	var probes map[protocol.NodeID]service.NodeProbe
+	if observation.HasLeader {
+		probes = QueryNodes(listStalledNodes(observation), c.ProbeNode)
+	} else {
+		var silentNodes map[protocol.NodeID]bool
+		silentNodes, probes = c.findSilentNodes()
 		observation.UnhealthyNodes = mergeDiskStates(observation.UnhealthyNodes, probes)
 		observation.MarkNodesDown(func(id protocol.NodeID) bool { return silentNodes[id] })
 	}
-	if !isLocal {
-		observation.PrimaryReports = c.CollectPrimaryReports(observation)
+	observation.HungNodes = map[protocol.NodeID]bool{}
+	for id, probe := range probes {
+		observation.HungNodes[id] = probe.IsDiskHung
 	}
+	observation.PrimaryReports = c.CollectPrimaryReports(observation)
 	return observation
+}
+
+// listStalledNodes returns the live nodes whose disks the leader knows to be slow or hung.
+func listStalledNodes(observation *cluster.Observation) (nodes []protocol.NodeID) {
+	for id, health := range observation.UnhealthyNodes {
+		if health.GetIsDiskStalled() && observation.IsNodeAlive(id) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
 }

@@ -39,7 +39,7 @@ func (c *IndexResolver) CollectPrimaryReports(view *cluster.Observation) map[pro
 		for _, reports := range QueryNodes(slices.Collect(maps.Keys(shardIDs)), func(ctx context.Context, node protocol.NodeID) ([]cluster.PrimaryReport, error) {
 			ctx, cancel := context.WithTimeout(ctx, primaryQueryTimeout)
 			defer cancel()
-			return c.CheckPrimaries(ctx, node, shardIDs[node])
+			return c.CheckPrimaries(ctx, node, c.chooseRelay(view, node, shardIDs[node]), shardIDs[node])
 		}) {
 			for _, report := range reports {
 				cache.reports[report.ShardID] = report
@@ -48,4 +48,17 @@ func (c *IndexResolver) CollectPrimaryReports(view *cluster.Observation) map[pro
 		cache.shardIDs, cache.expiryTime = shardIDs, time.Now().Add(NodeQueryTimeout)
 	}
 	return cache.reports
+}
+
+// chooseRelay returns another live node with a member of one of shardIDs, or zero. Requests take a relay around a broken
+// link to primaryNode, so a query that used only that link would miss that its shards serve.
+func (c *IndexResolver) chooseRelay(view *cluster.Observation, primaryNode protocol.NodeID, shardIDs []protocol.ShardID) protocol.NodeID {
+	for _, shardID := range shardIDs {
+		for _, member := range view.GetShard(shardID).InSync {
+			if node := member.NodeId; primaryNode != c.GetNodeID() && node != primaryNode && node != c.GetNodeID() && view.IsNodeAlive(node) {
+				return node
+			}
+		}
+	}
+	return 0
 }
