@@ -19,11 +19,11 @@ const (
 )
 
 // CheckPrimaries implements service.Backend. A release that does not know the query answers without reports.
-func (q *queryService) CheckPrimaries(ctx context.Context, node, relay protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error) {
+func (q *queryService) CheckPrimaries(ctx context.Context, node protocol.NodeID, relays []protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	queries := map[protocol.NodeID]nodeQuery{node: {CheckedShardIDs: &shardIDs}}
-	if relay != 0 {
+	for _, relay := range relays {
 		queries[relay] = nodeQuery{CheckedShardIDs: &shardIDs, CheckedNodeID: node}
 	}
 	results := make(chan []cluster.PrimaryReport, len(queries))

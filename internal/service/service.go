@@ -75,8 +75,8 @@ type Backend interface {
 	// ProbeNode is GetAppliedStateVersion with the state of the node's disk.
 	ProbeNode(ctx context.Context, node protocol.NodeID) (NodeProbe, error)
 	// CheckPrimaries asks any node, even one that is listed as down, which of its primaries among shardIDs reach all their members.
-	// Unless relay is zero, the query also goes through that node.
-	CheckPrimaries(ctx context.Context, node, relay protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error)
+	// The query also goes through each of relays.
+	CheckPrimaries(ctx context.Context, node protocol.NodeID, relays []protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error)
 	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
 	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
 	// GetChecksum waits for the checksum that a copy on any node computes for the

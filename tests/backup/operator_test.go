@@ -40,6 +40,17 @@ func TestRaisedRateAppliesToARunningSnapshot(t *testing.T) {
 	n.requireRestorable("first")
 }
 
+func TestChangeOfRatesNeedsNoVerification(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	n := startSingleNode(t, []string{"--repository-path", root}, directoryBody, 10)
+	location := filepath.Join(root, "nightly")
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(location), os.WriteFile(location, nil, 0o600)))
+	const changedBody = `{"type": "fs", "settings": {"location": "nightly", "max_snapshot_bytes_per_sec": "1mb"}}`
+	n.requireStatus(200, "PUT /_snapshot/backups", changedBody)
+	n.requireStatus(400, "PUT /_snapshot/backups", changedBody, "repository_verification_exception")
+}
+
 func TestRestoreWithAnotherShardCountNamesThatSetting(t *testing.T) {
 	t.Parallel()
 	n := startSingleNode(t, []string{"--repository-path", t.TempDir()}, directoryBody, 10)

@@ -98,8 +98,10 @@ func TestOlderClusterNeedsAFullStop(t *testing.T) {
 				cluster.RequireGreen()
 			}
 			loaded.RequireProgress()
-			requireRefusal(t, conversionFlag, latest, "gateway", "--name=added", "--controllers", controllers[0].ListenAddress+","+
-				controllers[1].ListenAddress+","+controllers[2].ListenAddress, "--http-listen=127.0.0.1:0")
+			addresses := controllers[0].ListenAddress + "," + controllers[1].ListenAddress + "," + controllers[2].ListenAddress
+			requireRefusal(t, conversionFlag, latest, "gateway", "--name=added", "--controllers", addresses, "--http-listen=127.0.0.1:0")
+			requireRefusal(t, conversionFlag, latest, "node", "--name=added", "--controllers", addresses, "--http-listen=127.0.0.1:0",
+				"--data-dir", t.TempDir(), "--transport-listen=127.0.0.1:0")
 
 			// The conversion is interrupted: a node and a controller start without the others, and are killed.
 			devcluster.KillAll(cluster.GetProcesses()...)
@@ -114,6 +116,8 @@ func TestOlderClusterNeedsAFullStop(t *testing.T) {
 			controllers[0].Kill()
 			restartProcesses(cluster, latest, controllers[:1])
 			restartProcesses(cluster, latest, slices.Concat(nodes, controllers[1:]), conversionFlag)
+			cluster.RequireGreen()
+			cluster.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/changes/"+testcluster.LoadIndexName, "")
 			requireCompleteUpgrade(t, loaded)
 		})
 	}

@@ -8,6 +8,6 @@ import (
 )
 
 // CheckPrimaries implements service.Backend. No primary contradicts the state.
-func (b *Backend) CheckPrimaries(context.Context, protocol.NodeID, protocol.NodeID, []protocol.ShardID) ([]cluster.PrimaryReport, error) {
+func (b *Backend) CheckPrimaries(context.Context, protocol.NodeID, []protocol.NodeID, []protocol.ShardID) ([]cluster.PrimaryReport, error) {
 	return nil, nil
 }

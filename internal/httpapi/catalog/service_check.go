@@ -15,6 +15,8 @@ import (
 // primaryQueryTimeout leaves the primary's node time to report that some of its checks have timed out.
 const primaryQueryTimeout = service.PrimaryCheckTimeout + 150*time.Millisecond
 
+const maxRelayCount = 3
+
 // primaryReportCache limits a node to one round of checks per NodeQueryTimeout, unless the shards in doubt change.
 type primaryReportCache struct {
 	mutex                 sync.Mutex
@@ -39,7 +41,7 @@ func (c *IndexResolver) CollectPrimaryReports(view *cluster.Observation) map[pro
 		for _, reports := range QueryNodes(slices.Collect(maps.Keys(shardIDs)), func(ctx context.Context, node protocol.NodeID) ([]cluster.PrimaryReport, error) {
 			ctx, cancel := context.WithTimeout(ctx, primaryQueryTimeout)
 			defer cancel()
-			return c.CheckPrimaries(ctx, node, c.chooseRelay(view, node, shardIDs[node]), shardIDs[node])
+			return c.CheckPrimaries(ctx, node, c.chooseRelays(view, node), shardIDs[node])
 		}) {
 			for _, report := range reports {
 				cache.reports[report.ShardID] = report
@@ -50,15 +52,17 @@ func (c *IndexResolver) CollectPrimaryReports(view *cluster.Observation) map[pro
 	return cache.reports
 }
 
-// chooseRelay returns another live node with a member of one of shardIDs, or zero. Requests take a relay around a broken
-// link to primaryNode, so a query that used only that link would miss that its shards serve.
-func (c *IndexResolver) chooseRelay(view *cluster.Observation, primaryNode protocol.NodeID, shardIDs []protocol.ShardID) protocol.NodeID {
-	for _, shardID := range shardIDs {
-		for _, member := range view.GetShard(shardID).InSync {
-			if node := member.NodeId; primaryNode != c.GetNodeID() && node != primaryNode && node != c.GetNodeID() && view.IsNodeAlive(node) {
-				return node
-			}
+// chooseRelays returns other live nodes in different racks. Requests take a relay around a broken link to
+// primaryNode, so a query that used only that link would miss that its shards serve.
+func (c *IndexResolver) chooseRelays(view *cluster.Observation, primaryNode protocol.NodeID) (relays []protocol.NodeID) {
+	if primaryNode == c.GetNodeID() {
+		return nil
+	}
+	hasRelay := map[string]bool{} // by rack
+	for _, id := range view.ListLiveNodeIDs() {
+		if rack := view.Nodes[id].Rack; id != primaryNode && id != c.GetNodeID() && !hasRelay[rack] && len(relays) < maxRelayCount {
+			relays, hasRelay[rack] = append(relays, id), true
 		}
 	}
-	return 0
+	return relays
 }

@@ -37,7 +37,10 @@ func (r *request) putRepository() (err error) {
 	} else if _, err := repository.ParseSettings(r.repository); err != nil {
 		return rest.NewError(http.StatusBadRequest, "repository_exception", "[%s] %v", r.repository.Name, err)
 	}
-	if isVerified {
+	// A change of the rates alone must work while the store throttles its requests, or a node fails.
+	stored := r.state.Repositories[r.repository.Name]
+	changesOnlyRates := stored.HasLocation(r.repository) && !stored.HasDefinition(r.repository)
+	if isVerified && !changesOnlyRates {
 		if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryVerify}); err != nil {
 			return rest.NewError(http.StatusBadRequest, "repository_verification_exception", "%s", rest.ToError(err).Reason)
 		}
