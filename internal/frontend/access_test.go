@@ -114,7 +114,7 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 			}
 		}
 	})
-	if openRoutes = slices.Compact(openRoutes); !slices.Equal(openRoutes, []string{"options", "liveness", "readiness"}) {
+	if openRoutes = slices.Compact(openRoutes); !slices.Equal(openRoutes, []string{"options", "liveness", "readiness", "in_sync"}) {
 		t.Errorf("routes without authentication=%v, expected only the probes", openRoutes)
 	}
 	f.RequireStatus(http.StatusUnauthorized, "GET /_unknown", "")
