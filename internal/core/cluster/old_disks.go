@@ -155,3 +155,16 @@ func (s *State) describeOldDiskRisks(shard *protocol.Shard, copies []reportedCop
 	}
 	return risks
 }
+
+// resolveMark keeps the marks of stored's node from applying by accident to listed, its member after a cluster recovery: they
+// are ranges of incarnations, and the recovery replaces verified_incarnation. saved is the member before the recovery, or nil,
+// and primaryPosition is the end of the recovered log.
+func (s *State) resolveMark(listed, saved *protocol.Copy, stored reportedCopy, primaryPosition protocol.Position) {
+	switch savedIncarnation := stored.node.SavedIncarnation; {
+	case len(s.Nodes[listed.NodeId].GetOldDisk().GetMarkedRanges()) == 0:
+	case stored.GetPosition().Compare(primaryPosition) < 0 && (saved == nil || s.IsCopyMarked(saved)):
+		restrictWitness(listed, primaryPosition)
+	case listed.VerifiedIncarnation != 0 && listed.MinCandidateTerm == 0 && savedIncarnation >= s.getFirstTrustedIncarnation(listed.NodeId):
+		listed.VerifiedIncarnation = savedIncarnation // It is neither current nor marked.
+	}
+}

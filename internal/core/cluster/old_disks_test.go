@@ -167,3 +167,42 @@ func TestStampsHaveNoEffectBeforeTheirVersion(t *testing.T) {
 		t.Errorf("results=%v node={%v}, expected no stamps and a plain registration", results, node)
 	}
 }
+
+// buildStampedReports is buildReports from directories that have saved their current incarnations.
+func buildStampedReports(state *cluster.State) map[protocol.NodeID]*protocol.RecoveryReport {
+	reports := buildReports(state)
+	for id, report := range reports {
+		report.Node.SavedIncarnation = state.Nodes[id].Incarnation
+		report.Node.Stamp = &protocol.DiskStamp{Incarnation: report.Node.SavedIncarnation, LogPosition: 500}
+	}
+	return reports
+}
+
+func TestRecoveryClearsTheMarkOfAMemberWithTheWholeLog(t *testing.T) {
+	f := newFixture(t, 1)
+	f.restoreOldDisks(2)
+	reports := buildStampedReports(f.state)
+	reports[3].Copies = nil
+	f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+	f.restoreOldDisks(1)
+	f.expectApplied(f.buildPromotion(2, map[uint64]uint64{1: 5, 2: 10}))
+}
+
+func TestRecoveryKeepsAMarkedMemberFromJustifyingAShorterLog(t *testing.T) {
+	snapshot := newFixture(t, 2).state.BuildSnapshot()
+	snapshot.Shards[0].MinInSyncCopies = 3
+	for _, node := range snapshot.Nodes[1:3] { // A displaced directory has returned, so the range does not begin at zero.
+		node.OldDisk = &protocol.OldDisk{FirstIncarnation: node.Incarnation + 1, MarkedRanges: []*protocol.IncarnationRange{{First: node.Incarnation, End: node.Incarnation + 1}}}
+		node.Incarnation++
+	}
+	f := newFixture(t, 2)
+	f.replaceState(cluster.BuildState(snapshot))
+	reports := buildStampedReports(f.state)
+	reports[2].Copies[0].LastSeqNo, reports[3].Copies[0].LastSeqNo = 5, 5
+	f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+	promotion := f.buildPromotion(2, map[uint64]uint64{2: 5, 3: 5})
+	for _, reply := range promotion.GetPromote().Replies {
+		reply.LastTerm = 1
+	}
+	f.expectRefused(promotion, "old disk")
+}

@@ -177,6 +177,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 			if len(shard.InSync)+1 == int(shard.MinInSyncCopies) && stored.GetPosition().Compare(previousPosition) < 0 {
 				restrictWitness(listed, previousPosition)
 			}
+			e.resolveMark(listed, stored.findMember(saved), stored, intact[0].GetPosition())
 			shard.InSync, previousPosition = append(shard.InSync, listed), stored.GetPosition()
 		case len(shard.InSync)+len(shard.Recovering) < int(shard.TargetCopyCount):
 			shard.Recovering = append(shard.Recovering, listed)
