@@ -80,6 +80,8 @@ type dataLoss struct {
 	// The copies through lastCopyID belong to earlier histories, except for the survivors.
 	lastCopyID protocol.CopyID
 	survivors  []qualifiedCopyID
+	// hasUndetectedImages is set if several survivors are on old disks that the control plane cannot detect.
+	hasUndetectedImages bool
 }
 
 // suspendSafetyChecks exempts a shard until a no-op of firstTerm or later commits. state lists the copies that the shard continues with.
@@ -147,6 +149,18 @@ func (c *checker) resumeSafetyChecks(stored *storedCopy, entry *protocol.Entry) 
 		history.replayEntry(&history.committed[i])
 	}
 	history.recordUnverifiedPromotion(entry.Term)
+	if history.loss.hasUndetectedImages {
+		history.loss.survivors = slices.DeleteFunc(history.loss.survivors, func(survivor qualifiedCopyID) bool {
+			return c.hasCommitOutside(survivor, stored.engine.log)
+		})
+	}
+}
+
+// hasCommitOutside reports whether a copy knows of a committed entry that log lacks. Images that predate their members let
+// a shard continue from an empty log, and such a copy must then raise an alarm.
+func (c *checker) hasCommitOutside(id qualifiedCopyID, log *logNode) bool {
+	stored := c.world.nodesByID[id.node].disk.findCopy(id.id)
+	return stored != nil && !log.startsWith(stored.buildLog(0).last.truncateAfter(max(stored.committed, stored.engine.applied.SeqNo)))
 }
 
 // setCommittedPosition updates the record of the write that entry stores. Two control planes issue the same request ids, so

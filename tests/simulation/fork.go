@@ -99,6 +99,7 @@ func (w *world) runFork() {
 		w.replaceControlPlane(state)
 	}
 	w.checker.suspendSafetyChecks(w.checker.state, scenarioShardID, w.checker.state.GetShard(scenarioShardID).ResolveHandoff().PrimaryTerm+1)
+	w.checker.getHistory(scenarioShardID).loss.hasUndetectedImages = w.options.fork == forkByNodeDisks
 	for _, n := range second {
 		n.disk = images[n]
 		w.enableNode(n)
