@@ -87,6 +87,8 @@ func TestUnprovenWriteIsReportedSalvagedAndDiscarded(t *testing.T) {
 		t.Errorf("the metrics of %s lack its unproven writes:\n%s", holder.Name, metrics)
 	}
 
+	f.requireRefusal("holds unproven writes", "remove-node", holder.Name)
+
 	f.RequireNoError(holder.Stop())
 	f.requireRefusal("node ["+holder.Name+"]", "discard-quarantine", "--timeout", "5s")
 	outputPath := filepath.Join(t.TempDir(), "salvaged.jsonl")
