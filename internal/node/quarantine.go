@@ -11,6 +11,8 @@ import (
 
 	"syncset/internal/channels"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/dataplane"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/core/suffix"
@@ -94,7 +96,7 @@ func (q *quarantineService) runMaintenance() {
 		case <-ticker.C:
 		}
 		if hasSaved, state := q.finishJobs(), q.states.GetState(); state != nil && (hasSaved || state != appliedState) {
-			if err := q.store.ApplyState(state); err != nil {
+			if err := q.store.ApplyState(state, q.getLineage); err != nil {
 				q.options.Logger.Warn("cannot update the quarantine", "error", err)
 			} else {
 				appliedState = state
@@ -102,6 +104,10 @@ func (q *quarantineService) runMaintenance() {
 		}
 		warnedCount = q.logUnprovenWrites(warnedCount)
 	}
+}
+
+func (q *quarantineService) getLineage(id protocol.CopyID) lineage.Lineage {
+	return queryPlane(q.inbox, func(plane *dataplane.Plane) lineage.Lineage { return plane.Copies.GetLineage(id) })
 }
 
 // finishJobs leaves the jobs queued if their suffixes cannot be saved.

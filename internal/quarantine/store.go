@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/suffix"
 	"syncset/internal/datadir"
@@ -129,7 +130,8 @@ func (s *Store) addFiles(suffixes []*suffix.Suffix) error {
 }
 
 // ApplyState classifies the pending suffixes, and deletes the obsolete ones and the oldest routine ones above the limit.
-func (s *Store) ApplyState(state *cluster.State) error {
+// getLineage is that of suffix.Suffix.Reclassify.
+func (s *Store) ApplyState(state *cluster.State, getLineage func(protocol.CopyID) lineage.Lineage) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := s.removeFiles(func(file *File) bool { return file.IsObsolete(state) })
@@ -141,6 +143,8 @@ func (s *Store) ApplyState(state *cluster.State) error {
 		saved, rewriteError := s.readSuffix(&file)
 		if rewriteError == nil {
 			saved.Header = file.Header
+			saved.Reclassify(getLineage)
+			file.Header = saved.Header
 			rewriteError = cmp.Or(s.writeFile(&file, saved), s.syncDirectory(s.path))
 		}
 		// If the rewrite has failed, the class holds for this process, and the next one decides it again.

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/suffix"
 	"syncset/internal/testutil"
@@ -80,16 +81,33 @@ func TestSuffixesAreClassifiedAndThenExpireOrAreDeletedWithTheirIndex(t *testing
 	store := openStore(t, fileSystem, DefaultMaxRoutineSize)
 	requireNoError(t, store.Save([]*suffix.Suffix{newSuffix(1, suffix.Pending), newSuffix(2, suffix.Pending), newSuffix(3, suffix.Unproven), newSuffix(4, suffix.Pending)}))
 	// The state lacks the replacing term, and has never known shard 4.
-	requireNoError(t, store.ApplyState(buildState(1, 5*testRetention)))
+	requireNoError(t, store.ApplyState(buildState(1, 5*testRetention), nil))
 	requireFiles(t, store, fileSystem, "1:1:pending", "2:2:pending", "4:4:pending")
 	for _, clock := range []time.Duration{5 * testRetention, 6 * testRetention} {
-		requireNoError(t, store.ApplyState(buildState(2, clock)))
+		requireNoError(t, store.ApplyState(buildState(2, clock), nil))
 		requireFiles(t, store, fileSystem, "1:1:routine", "2:2:unproven", "4:4:pending")
 	}
-	requireNoError(t, store.ApplyState(buildState(2, 6*testRetention+testRetention/16)))
+	requireNoError(t, store.ApplyState(buildState(2, 6*testRetention+testRetention/16), nil))
 	requireFiles(t, store, fileSystem, "4:4:pending")
 	requireNoError(t, store.Discard(func(file *File) bool { return file.Shard == 4 }))
 	requireFiles(t, store, fileSystem)
+}
+
+func TestTornSuffixIsUnprovenOnlyIfItsCopyLacksOneOfItsWrites(t *testing.T) {
+	// The suffixes have the writes 1:2 and 1:3. Term 2 starts after both, after the first, or before both.
+	for termStart, expected := range map[uint64]string{4: "1:2:routine", 3: "1:2:unproven", 2: "1:2:unproven"} {
+		fileSystem, torn := vfs.NewCrashableMem(), newSuffix(2, suffix.Pending)
+		second := torn.Entries[0]
+		second.SeqNo++
+		torn = suffix.New(torn.Shard, torn.Copy, append(torn.Entries, second))
+		store := openStore(t, fileSystem, DefaultMaxRoutineSize)
+		requireNoError(t, store.Save([]*suffix.Suffix{torn}))
+		requireNoError(t, store.ApplyState(buildState(2, 0), func(protocol.CopyID) lineage.Lineage {
+			last := protocol.Position{Term: 2, SeqNo: termStart}
+			return lineage.Lineage{Terms: lineage.Terms{{Position: protocol.Position{Term: 1, SeqNo: 1}}, {Position: last}}, Last: last}
+		}))
+		requireFiles(t, store, fileSystem, expected)
+	}
 }
 
 func TestOnlyTheOldestRoutineSuffixesAreEvicted(t *testing.T) {
@@ -98,7 +116,7 @@ func TestOnlyTheOldestRoutineSuffixesAreEvicted(t *testing.T) {
 	for _, class := range []suffix.Class{suffix.Unproven, suffix.Pending, suffix.Routine, suffix.Routine, suffix.Unproven, suffix.Routine} {
 		requireNoError(t, store.Save([]*suffix.Suffix{newSuffix(1, class)}))
 	}
-	requireNoError(t, store.ApplyState(buildState(1, 0)))
+	requireNoError(t, store.ApplyState(buildState(1, 0), nil))
 	requireFiles(t, store, fileSystem, "1:1:unproven", "2:1:pending", "4:1:routine", "5:1:unproven", "6:1:routine")
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/suffix"
 )
@@ -39,6 +40,14 @@ type quarantineState struct {
 
 func (c *shardCopy) getSuffixScope() suffixScope {
 	return suffixScope{c.term, c.log.getLast()}
+}
+
+// GetLineage returns the lineage of the copy's whole log, or that of an empty log unless the copy is listed and intact.
+func (m *CopyManager) GetLineage(id protocol.CopyID) lineage.Lineage {
+	if c := m.copies[id]; c != nil && c.isListed && !c.isDamaged && !c.isInstalling {
+		return c.getLineage()
+	}
+	return lineage.Lineage{}
 }
 
 // saveSuffix reports whether the quarantine has all writes after afterSeqNo, and otherwise starts to save them.

@@ -1,7 +1,10 @@
 package suffix
 
 import (
+	"slices"
+
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
 
@@ -18,14 +21,36 @@ func (h Header) Classify(state *cluster.State) Header {
 	if h.Class != Pending || shard == nil || shard.PrimaryTerm < h.ReplacingTerm {
 		return h
 	}
-	// Until the copy of a torn batch is verified or removed, the promotion that follows its restart may be still to come.
-	if member := shard.FindMember(h.Copy); h.ReplacingTerm == 0 && member != nil && !state.IsCopyVerified(member) {
+	if h.isTorn() && shard.TargetCopyCount == 1 {
+		return h.SetClass(Routine, state) // Its writes wait for the sync marker, which a torn batch lacks.
+	}
+	// Until the copy of a torn batch is verified or unlisted, the promotion that follows its restart may be still to come,
+	// and the copy may yet receive the entries again.
+	if member := shard.FindMember(h.Copy); h.isTorn() && shard.FindCopy(h.Copy) != nil && (member == nil || !state.IsCopyVerified(member)) {
 		return h
 	}
 	if MayHoldLostWrites(shard, h.First.Term) {
 		return h.SetClass(Unproven, state)
 	}
 	return h.SetClass(Routine, state)
+}
+
+func (h Header) isTorn() bool {
+	return h.ReplacingTerm == 0
+}
+
+// Reclassify makes the unproven suffix of a torn batch routine if its copy has received all of its writes again, usually
+// because another copy had synced them. A later loss of them saves a new suffix. getLineage returns the lineage of a copy's log.
+func (s *Suffix) Reclassify(getLineage func(protocol.CopyID) lineage.Lineage) {
+	if s.Class != Unproven || !s.isTorn() {
+		return
+	}
+	current := getLineage(s.Copy)
+	if !slices.ContainsFunc(s.Entries, func(entry protocol.Entry) bool {
+		return entry.Operation.HasKey() && current.FindTerm(entry.SeqNo).Term != entry.Term
+	}) {
+		s.Class = Routine
+	}
 }
 
 // SetClass returns the header with class, and with a stamp that is not before its entries were acknowledged.

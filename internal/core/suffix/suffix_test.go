@@ -43,3 +43,25 @@ func TestClassDependsOnThePromotionsSinceTheFirstTerm(t *testing.T) {
 		}
 	}
 }
+
+func TestClassOfATornBatchAfterAnUnverifiedPromotion(t *testing.T) {
+	verified, other := []*protocol.Copy{{Id: 1, NodeId: 1, VerifiedIncarnation: 1}}, []*protocol.Copy{{Id: 2, NodeId: 2}}
+	for name, test := range map[string]struct {
+		shard    *protocol.Shard
+		expected Class
+	}{
+		"no replicas":     {&protocol.Shard{TargetCopyCount: 1, InSync: verified}, Routine},
+		"verified member": {&protocol.Shard{TargetCopyCount: 2, InSync: verified}, Unproven},
+		"recovering copy": {&protocol.Shard{TargetCopyCount: 2, InSync: other, Recovering: []*protocol.Copy{{Id: 1, NodeId: 1}}}, Pending},
+		"unlisted copy":   {&protocol.Shard{TargetCopyCount: 2, InSync: other}, Unproven},
+	} {
+		test.shard.Id, test.shard.PrimaryTerm, test.shard.UnverifiedTerm = 1, 3, 3
+		state := cluster.BuildState(&protocol.StateDelta{
+			Version: 1, LastShardId: 1, Nodes: []*protocol.Node{{Id: 1, Incarnation: 1}, {Id: 2}}, Shards: []*protocol.Shard{test.shard},
+		})
+		header := Header{Shard: 1, Copy: 1, First: protocol.Position{Term: 2, SeqNo: 7}}
+		if class := header.Classify(state).Class; class != test.expected {
+			t.Errorf("%s: class=%d, expected %d", name, class, test.expected)
+		}
+	}
+}
