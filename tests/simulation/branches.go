@@ -62,7 +62,11 @@ func (c *storedCopy) buildLog(committedSeqNo uint64) copyLog {
 	for _, entry := range c.getLogAfter(c.engine.applied.SeqNo) {
 		last = last.appendEntry(&entry)
 	}
-	return copyLog{last, last.findLastWrite(max(committedSeqNo, c.engine.applied.SeqNo))}
+	lastWrite := last.findLastWrite(max(committedSeqNo, c.engine.applied.SeqNo))
+	if c.isLogCopy && lastWrite != nil && lastWrite.entry.SeqNo <= c.flushed.applied.SeqNo {
+		lastWrite = nil // It precedes the log copy's start, so that copy never had it.
+	}
+	return copyLog{last, lastWrite}
 }
 
 // qualifiedCopyID includes the node, because two histories can issue one id.
@@ -223,9 +227,6 @@ func (c *checker) checkForkedDrop(p *nodeProcess, stored *storedCopy) {
 		return
 	}
 	lastWrite := stored.buildLog(stored.committed).lastWrite
-	if stored.isLogCopy && lastWrite != nil && lastWrite.entry.SeqNo <= stored.flushed.applied.SeqNo {
-		return // The write precedes the log copy's start, so that copy never had it.
-	}
 	if !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
 		other := c.world.nodesByID[member.NodeId].disk.findCopy(member.Id)
 		return other != nil && other.buildLog(0).last.startsWith(lastWrite)

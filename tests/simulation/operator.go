@@ -116,6 +116,9 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 	if shard.IsRestoring {
 		return false
 	}
+	if len(shard.InSync) == 1 && shard.HistoryId == shard.PrimaryTerm && w.checker.state.IsCopyMarked(shard.InSync[0]) {
+		return true // See hasUnsavedAcceptance.
+	}
 	var (
 		intactMembers      []*protocol.Copy
 		highest            protocol.Position
