@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"reflect"
@@ -217,6 +218,28 @@ func TestCorruptedStagedTableIsSentAgain(t *testing.T) {
 		}
 		f.finishTransfer(copySize - stagedSize + sourceSize + copySize/10)
 	}
+}
+
+// The hash covers only the table's own bytes, but a reader looks for the footer at the end of the file.
+func TestStagedTableWithTrailingBytesIsSentAgain(t *testing.T) {
+	t.Parallel()
+	f := startResumeFixture(t)
+	stagedSize := f.interruptTransfer(func() {})
+	names := f.listStagedFiles()
+	name := names[slices.IndexFunc(names, func(name string) bool { return !strings.Contains(name, "partial") })]
+	disk := f.receiver.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	file, err := disk.OpenReadWrite("engine/"+name, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	info, err := file.Stat()
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte("trailing bytes"), info.Size())
+	requireNoError(t, errors.Join(err, file.Close()))
+
+	f.receiver = f.startReceiver(disk)
+	if err := <-f.sender.startSending(t.Context(), f.receiver, targetCopy); err == nil || <-f.receiver.ended != (protocol.Position{}) {
+		t.Fatalf("the target installed %s, which is longer than its table", name)
+	}
+	f.finishTransfer(copySize - stagedSize + sourceSize + copySize/10)
 }
 
 func TestOnlyTheMissingBytesNeedSpace(t *testing.T) {

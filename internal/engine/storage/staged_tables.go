@@ -145,6 +145,10 @@ func (s *Store) StageTable(copyID protocol.CopyID, info table.Info, stagedSize i
 	defer file.Close()
 	prefix.file = io.NewSectionReader(file, 0, stagedSize)
 	if previous.isComplete {
+		// The hash does not cover trailing bytes, which would hide the table's footer.
+		if stat, err := file.Stat(); err != nil || stat.Size() != info.Size {
+			return errors.Join(err, fmt.Errorf("%w: %s, expected Size=%d", table.ErrHashMismatch, previous.path, info.Size))
+		}
 		err = table.CopyFile(io.Discard, prefix, &info)
 		previous.isVerified = err == nil
 		return err
