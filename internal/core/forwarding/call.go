@@ -33,6 +33,8 @@ type Call struct {
 	batchStart, batchEnd int
 	requestNumber        uint64
 	credit               flowcontrol.Credit
+	// isLargeWrite means that the current batch has at least minLargeWriteSize bytes.
+	isLargeWrite bool
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
@@ -113,6 +115,11 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		f.probeConnection(call)
 		return
 	}
+	if call.isLargeWrite = len(writes) > 0 && size >= minLargeWriteSize; f.awaitsSharedBackoff(call) {
+		f.scheduler.Release(&call.credit)
+		f.scheduleRetry(call)
+		return
+	}
 	call.credit.IsInDoubt, call.credit.IsContinuation = call.inDoubtSince != 0, call.batchStart > 0
 	if !f.scheduler.Acquire(&call.credit, size, call.countOperations()) {
 		return // Flush sends it.
@@ -125,6 +132,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		call.requestNumber = call.attemptNumber
 	}
 	f.startAttemptTimer(call)
+	f.extendSharedBackoff(call)
 	f.inFlight[call.attemptNumber] = call
 	f.outgoingAttempt = protocol.Attempt{
 		Request: protocol.RequestID{Origin: f.origin, Number: call.requestNumber},
@@ -177,6 +185,7 @@ func (f *Forwarder) handleRefusal(call *Call, reply *protocol.AttemptReply) {
 	}
 	call.isOverloaded = reply.Status == protocol.AttemptOverloaded
 	f.scheduleRetry(call)
+	f.startSharedBackoff(call)
 }
 
 func (f *Forwarder) scheduleRetry(call *Call) {

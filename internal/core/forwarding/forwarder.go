@@ -69,6 +69,8 @@ type Forwarder struct {
 	primaryProbes map[protocol.ShardID]*primaryProbe
 	// confirmedIncarnations has the nodes that need no connection probe.
 	confirmedIncarnations map[protocol.NodeID]uint64
+	// sharedRetryTimes has, for each shard that refuses large writes, the time of their next retry.
+	sharedRetryTimes map[protocol.ShardID]time.Duration
 	// origin is the process's first incarnation, and incarnation its current one.
 	origin, incarnation uint64
 	// lastNumber numbers both requests and attempts.
@@ -89,6 +91,7 @@ func NewForwarder(nodeID protocol.NodeID, options Options, scheduler *flowcontro
 	return &Forwarder{
 		options: options, scheduler: scheduler, effects: effects, inFlight: map[uint64]*Call{}, primaryProbes: map[protocol.ShardID]*primaryProbe{},
 		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{}, confirmedIncarnations: map[protocol.NodeID]uint64{},
+		sharedRetryTimes: map[protocol.ShardID]time.Duration{},
 	}
 }
 
@@ -174,6 +177,7 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 	}
 	if reply.Status == protocol.AttemptCompleted {
 		f.scheduler.Complete(&call.credit)
+		f.endSharedBackoff(call)
 	}
 	if reply.Status == protocol.AttemptInDoubt {
 		delete(f.confirmedIncarnations, call.node)
@@ -227,6 +231,7 @@ func (f *Forwarder) Tick() {
 			f.sendAttempt(call)
 		}
 	})
+	f.deleteUnusedBackoffs()
 	f.reportStalledCalls()
 	if len(f.unresponsiveNodes) > 0 && f.now >= f.nextReportTime {
 		f.effects.SendToController(&protocol.NodeMessage{UnresponsiveNodeIds: f.unresponsiveNodes})
