@@ -48,7 +48,7 @@ func TestCreateRoleAuthorizesEachWrite(t *testing.T) {
 		{`"index":{"_index":"public","_id":"state-1",` + external + `}`, "{}", "403"},
 		{`"index":{"_id":"1","version":1,"version_type":"merge"}`, "{}", "409"},
 		{`"index":{"_id":"4","version":2,"version_type":"merge"}`, "{}", "403"},
-		{`"index":{"_id":"state-1","version":1,"version_type":"merge","origin":"AgAAAA"}`, "{}", "403"},
+		{`"index":{"_id":"state-1","version":1,"version_type":"merge","origin":"AgAAAAAA"}`, "{}", "403"},
 		{`"create":{"_index":"public","_id":"2"}`, "{}", "201"},
 		{`"create":{"_index":"other","_id":"2"}`, "{}", "403"},
 		{`"create":{"_index":"absent","_id":"2"}`, "{}", "404"},
