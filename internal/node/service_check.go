@@ -69,5 +69,10 @@ func (s *storage) runServiceCheck(ctx context.Context, shardIDs []protocol.Shard
 			break
 		}
 	}
+	if s.isDiskHung() { // A primary does not count its own copy as failed.
+		for i := range reports {
+			reports[i].AcceptsWrites = false
+		}
+	}
 	return reports
 }

@@ -52,17 +52,25 @@ func TestStatusReportsWritesThatWaitForAHungDisk(t *testing.T) {
 	if err := diskfault.CheckSupport(); err != nil {
 		t.Skip(err)
 	}
-	for name, hasLeader := range map[string]bool{"one disk without a leader": false, "all disks with a leader": true} {
+	for name, test := range map[string]struct{ hasLeader, hasBrokenLink bool }{
+		"one disk without a leader": {}, "one disk and a broken link": {hasBrokenLink: true}, "all disks with a leader": {hasLeader: true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			options := devcluster.Options{ControllerCount: 1, DataDirectory: t.TempDir(), NodeFlags: []string{"--failure-timeout=600ms"}}
+			network := chaos.NewNetwork()
+			t.Cleanup(network.Close)
+			options := devcluster.Options{ControllerCount: 1, Configure: network.AddProcess, DataDirectory: t.TempDir(), NodeFlags: []string{"--failure-timeout=600ms"}}
 			disks := devcluster.AttachDisks(&options)
 			t.Cleanup(disks.Close)
 			f := startFixture(t, options, 3, 2)
 			f.RequireGreen()
 			hungNodes, nodeClient := f.GetNodes(), f.RequireClient(f.GetNodes()[0])
-			if !hasLeader {
-				hungNodes = hungNodes[2:]
+			headlineEnd := `(, and reads on . of those)?` // The leader cannot replace the primaries of the node that it declares down.
+			if !test.hasLeader {
+				hungNodes, headlineEnd = hungNodes[2:], ""
 				f.GetControllers()[0].Kill()
+			}
+			if test.hasBrokenLink {
+				network.BlockBothWays(f.GetNodes()[:1], f.GetNodes()[1:2])
 			}
 			var injections []*diskfault.Injection
 			for _, node := range hungNodes {
@@ -72,7 +80,7 @@ func TestStatusReportsWritesThatWaitForAHungDisk(t *testing.T) {
 			}
 			bulkBody := strings.Repeat("{\"create\":{}}\n{}\n", 100)
 			waitForResponse(t, nodeClient, http.MethodPost, "/scans/_bulk?timeout=1s", bulkBody, `"errors":true`)
-			waitForReport(t, f.Cluster, f.GetNodes()[0], `(?s)^Health: +red\..* refused on 3 of 3 shards.*The disk of node node2 is slow or hung`)
+			waitForReport(t, f.Cluster, f.GetNodes()[0], `(?s)^Health: +red\..* Writes are refused on 3 of 3 shards`+headlineEnd+`\..*The disk of node node2 is slow or hung`)
 			waitForResponse(t, nodeClient, http.MethodGet, "/metrics", "", "syncset_cluster_shards_below_min_in_sync 3\n")
 
 			for _, injection := range injections {

@@ -41,14 +41,18 @@ func (c *ServiceCheck) CollectReplies() (isComplete bool) {
 		if slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.confirmedRound < p.checkedRound }) {
 			return false
 		}
-		acceptsWrites := p.isNoopCommitted() && p.checkAdmission(true) == protocol.AttemptCompleted
+		hasFailedFollower := slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasFailed })
+		acceptsWrites := !hasFailedFollower && p.isNoopCommitted() && p.checkAdmission(true) == protocol.AttemptCompleted
 		c.Reports = append(c.Reports, cluster.PrimaryReport{ShardID: p.shardID, Term: p.term, AcceptsWrites: acceptsWrites})
 		return true
 	})
 	return len(c.pending) == 0
 }
 
-// canConfirmRound is false while a required follower has failed. Its probes end that once it replies again.
+// canConfirmRound is false while a required follower has failed and not replied since. One with a hung disk
+// replies to its probes, so it confirms reads although it stays failed.
 func (p *primary) canConfirmRound() bool {
-	return p.isActive() && !p.isSealed() && !slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasFailed })
+	return p.isActive() && !p.isSealed() && !slices.ContainsFunc(p.followers, func(f *follower) bool {
+		return f.isRequired() && f.hasFailed && f.mode != modeStreaming
+	})
 }
