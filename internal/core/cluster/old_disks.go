@@ -141,6 +141,14 @@ func (s *State) getFirstTrustedIncarnation(node protocol.NodeID) uint64 {
 	return max(1, s.Nodes[node].GetFirstOutdatedIncarnation(), s.Nodes[node].GetOldDisk().GetFirstIncarnation())
 }
 
+// deferSoleVerification leaves a sole member verified under savedIncarnation, because its node may not have saved the current
+// one, and its directory would then count as old after a restart. The promotion that follows proves that it has.
+func (s *State) deferSoleVerification(shard *protocol.Shard, savedIncarnation uint64) {
+	if primary := shard.GetPrimary(); len(shard.InSync) == 1 && savedIncarnation >= s.getFirstTrustedIncarnation(primary.NodeId) {
+		primary.VerifiedIncarnation, shard.PrimaryIncarnation = savedIncarnation, 0
+	}
+}
+
 // describeOldDiskRisks returns the risks of a cluster recovery in which only marked members of shard have reported an intact copy.
 func (s *State) describeOldDiskRisks(shard *protocol.Shard, copies []reportedCopy) (risks []string) {
 	for _, stored := range copies {

@@ -200,10 +200,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 	primary := shard.InSync[0]
 	e.startTerm(shard, primary)
 	e.recordUnverifiedTerm(shard)
-	// The node has not saved its new incarnation. A promotion proves that it has, so CheckDirectory can trust the verification.
-	if savedIncarnation := intact[0].node.SavedIncarnation; len(shard.InSync) == 1 && savedIncarnation >= e.getFirstTrustedIncarnation(primary.NodeId) {
-		primary.VerifiedIncarnation, shard.PrimaryIncarnation = savedIncarnation, 0
-	}
+	e.deferSoleVerification(shard, intact[0].node.SavedIncarnation)
 	e.setShard(shard.Id, shard)
 }
 
