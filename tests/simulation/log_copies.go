@@ -80,9 +80,18 @@ func (c *checker) recordLogStarts(p *nodeProcess, changes []*protocol.ShardChang
 			continue
 		}
 		stored := p.disk.findCopy(p.state.GetShard(change.ShardId).ResolveHandoff().GetPrimaryCopyId())
-		if stored != nil {
-			c.logStarts[logStartKey{change.ShardId, string(change.LogStart)}] = stored.buildLog(0).last.truncateAfter(partial.Start.Last.SeqNo)
+		if stored == nil {
+			continue
 		}
+		// A copy that accept-data-loss has promoted may not have fsynced all entries that it knows to be committed.
+		last := stored.engine.log
+		for _, entry := range p.disk.listLoggedEntries(stored, stored.engine.applied.SeqNo) {
+			last = last.appendEntry(&entry)
+		}
+		if last = last.truncateAfter(partial.Start.Last.SeqNo); last == nil || last.entry.Position != partial.Start.Last {
+			reportViolation("P7", "copy %d proposes log_start=%s, which is not in its log", stored.id, partial.Start.Last)
+		}
+		c.logStarts[logStartKey{change.ShardId, string(change.LogStart)}] = last
 	}
 }
 
