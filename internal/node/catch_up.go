@@ -11,6 +11,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/recovery"
+	"syncset/internal/wal"
 )
 
 // catchUpPinDuration is how long the entries that a follower needs next stay pinned after its snapshot
@@ -68,17 +69,42 @@ func (s *storage) handleAppliedState(state *cluster.State, changed []protocol.Sh
 
 // pinLogStart keeps the entries that the replacement of a failed log copy needs, while this node has a complete member of the shard.
 func (s *storage) pinLogStart(id protocol.ShardID, shard *protocol.Shard) {
-	readerID := ^id // The other readers are copies, whose ids are small.
+	if target, isPinned := s.findLogStartPin(shard); isPinned {
+		s.log.Pin(getLogStartReaderID(id), target.Copy, target.SeqNo, math.MaxInt64)
+	} else {
+		s.log.Unpin(getLogStartReaderID(id))
+	}
+}
+
+// listSavedLogStartPins returns the pins that must hold from the start of the process until its first state.
+func (s *storage) listSavedLogStartPins() map[uint64]wal.PinTarget {
+	pins := map[uint64]wal.PinTarget{}
+	if saved := s.savedStates.saved.Load(); saved != nil {
+		for shard := range saved.IterateShards {
+			if target, isPinned := s.findLogStartPin(shard); isPinned {
+				pins[getLogStartReaderID(shard.Id)] = target
+			}
+		}
+	}
+	return pins
+}
+
+// getLogStartReaderID differs from the other readers, which are copies and have small ids.
+func getLogStartReaderID(id protocol.ShardID) uint64 {
+	return ^id
+}
+
+// findLogStartPin accepts a nil shard.
+func (s *storage) findLogStartPin(shard *protocol.Shard) (target wal.PinTarget, isPinned bool) {
 	for _, member := range shard.GetInSync() {
 		if !shard.UsesLogCopies() || member.IsLogCopy || member.NodeId != s.directory.identity.NodeID {
 			continue
 		}
 		if partial, err := lineage.NewPartialLog(shard.LogStart); err == nil {
-			s.log.Pin(readerID, member.Id, partial.Start.Last.SeqNo+1, math.MaxInt64)
-			return
+			return wal.PinTarget{Copy: member.Id, SeqNo: partial.Start.Last.SeqNo + 1}, true
 		}
 	}
-	s.log.Unpin(readerID)
+	return target, false
 }
 
 // waitUntilSnapshotObsolete returns when no shard lists target, when its shard has a term above term, or when ctx ends.

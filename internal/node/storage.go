@@ -158,7 +158,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.hasLogOfFormat(versionLogRange), ExpectsSyncMarker: s.directory.hasLogOfFormat(versionSyncMarker),
 		HasLazyMarker: s.directory.hasLogOfFormat(versionLazyMarker), IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(), SaveTornEntries: s.quarantine.saveTornEntries,
-		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush, SavePosition: s.loadStartStamp,
+		InitialPins: s.listSavedLogStartPins(), OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush, SavePosition: s.loadStartStamp,
 	}, flushed)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)

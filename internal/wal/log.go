@@ -58,6 +58,8 @@ type Options struct {
 	IsFlushedSeqNoUnknown map[protocol.CopyID]bool
 	// AssignedCopies has the shards of copies that the engine may not have stored yet. A gap damages them too.
 	AssignedCopies map[protocol.CopyID]protocol.ShardID
+	// InitialPins has the pins by reader id that Open sets, without a time limit, before it trims anything.
+	InitialPins map[uint64]PinTarget
 	// SavePosition, which may be nil, gets the end of the log during Open. isKnown is false if synced records are lost. See position.go.
 	SavePosition func(position uint64, isKnown bool) error
 	// SaveTornEntries, unless nil, must make its argument durable. Open calls it before it cuts readable records from

@@ -56,6 +56,9 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 	}
 	log.spareChanged.L, log.rangeFile.directory, log.rangeFile.marker.directory = &log.mutex, log.directory, log.directory
 	log.rangeFile.marker.wrapFile = log.wrapWithRetries
+	for readerID, target := range options.InitialPins {
+		log.Pin(readerID, target.Copy, target.SeqNo, math.MaxInt64)
+	}
 	recovered, err := log.recoverCopies(flushed)
 	if err != nil {
 		_ = log.closeFiles()

@@ -29,6 +29,12 @@ type retentionState struct {
 	damagedFileIDs []protocol.CopyID
 }
 
+// PinTarget is the first entry that a pin retains.
+type PinTarget struct {
+	Copy  protocol.CopyID
+	SeqNo uint64
+}
+
 type pin struct {
 	copyID    protocol.CopyID
 	seqNo     uint64
@@ -37,7 +43,7 @@ type pin struct {
 }
 
 // Pin retains the copy's entries from seqNo on for duration, beyond RetentionSize too, unless the disk
-// lacks the space. It replaces the previous pin of readerID.
+// lacks the space or the copy is dropped. It replaces the previous pin of readerID.
 func (l *Log) Pin(readerID uint64, copyID protocol.CopyID, seqNo uint64, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -155,7 +161,7 @@ func (l *Log) getExpiryDelay() time.Duration {
 	}
 	maps.DeleteFunc(l.pins, func(_ uint64, current pin) bool { return time.Since(current.startTime) >= current.duration })
 	for _, current := range l.pins {
-		if pinned := oldest.extents[current.copyID]; pinned != nil && pinned.lastSeqNo >= current.seqNo {
+		if pinned := oldest.extents[current.copyID]; pinned != nil && pinned.lastSeqNo >= current.seqNo && l.copies[current.copyID] != nil {
 			return pinCheckInterval
 		}
 	}

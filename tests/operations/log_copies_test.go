@@ -29,6 +29,10 @@ type logCopyFixture struct {
 }
 
 func startLogCopyFixture(t *testing.T, losesPrimary bool) *logCopyFixture {
+	return startLogCopyFixtureWith(t, losesPrimary, func(f *logCopyFixture) { devcluster.KillAll(f.failedNodes...) })
+}
+
+func startLogCopyFixtureWith(t *testing.T, losesPrimary bool, killNodes func(*logCopyFixture)) *logCopyFixture {
 	f := &logCopyFixture{t: t, Cluster: testcluster.Start(t, devcluster.Options{
 		NodeCount: 5, RackCount: 5, ControllerCount: 1, NodeFlags: []string{"--recovery-rate=64KiB", "--log-segment-size=64KiB", "--log-retention-size=128KiB"},
 	})}
@@ -40,7 +44,7 @@ func startLogCopyFixture(t *testing.T, losesPrimary bool) *logCopyFixture {
 	if losesPrimary {
 		f.survivor, f.failedNodes = replicas[0], []*devcluster.Process{primary, replicas[1]}
 	}
-	devcluster.KillAll(f.failedNodes...)
+	killNodes(f)
 	startTime := time.Now()
 	f.writeDocuments(1, 10)
 	t.Logf("writes resumed after %v", time.Since(startTime))
@@ -149,6 +153,66 @@ func TestLogCopyIsReportedRestartedAndReplaced(t *testing.T) {
 		}
 		return nil
 	})
+	f.replaceSurvivor()
+}
+
+// waitForStatusText waits until the status contains expected.
+func (f *logCopyFixture) waitForStatusText(expected string) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(context.Context) error {
+		if body := f.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/status", ""); !strings.Contains(string(body), expected) {
+			return fmt.Errorf("the status is %s, expected %q in it", body, expected)
+		}
+		return nil
+	})
+}
+
+func TestCopyRemovedBeforeTheLogStartContinuesFromALogCopy(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	f := startLogCopyFixtureWith(t, false, func(f *logCopyFixture) {
+		f.failedNodes[0].Kill()
+		testcluster.WaitUntil(t, func(context.Context) error {
+			rows := f.RequireStatus(http.StatusOK, http.MethodGet, "/_cat/shards?format=json&h=in_sync", "")
+			if memberCount := len(gjson.GetBytes(rows, `#(in_sync=="true")#`).Array()); memberCount != 2 {
+				return fmt.Errorf("memberCount=%d, expected 2", memberCount)
+			}
+			return nil
+		})
+		f.failedNodes[1].Kill()
+	})
+	f.survivor.Kill()
+	f.RequireNoError(f.failedNodes[0].Start())
+	f.requireAllDocuments()
+	f.writeDocuments(1, 10)
+}
+
+func TestAcceptDataLossContinuesFromARestartedLogCopy(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	f := startLogCopyFixture(t, false)
+	logCopyNode, baseNode := f.requireLogCopyNode(), f.failedNodes[1]
+	f.survivor.Kill()
+	logCopyNode.Kill()
+	f.RequireNoError(devcluster.StartAll(logCopyNode, baseNode))
+	f.waitForStatusText("--shard 0 --node " + baseNode.Name)
+	f.waitForStatusText(logCopyNode.Name + " restarted")
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/_syncset/shards/scans/0/promote?accept_data_loss=true&node="+baseNode.Name, "")
+	f.requireAllDocuments()
+	f.writeDocuments(1, 10)
+}
+
+func TestLogCopyIsReplacedAfterARestartOfThePrimary(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	f := startLogCopyFixture(t, false)
+	logCopyNode := f.requireLogCopyNode()
+	f.RequireNoError(f.survivor.Stop())
+	f.RequireNoError(f.survivor.Start())
+	f.writeDocuments(1, 10)
+	logCopyNode.Kill()
+	f.writeDocuments(1, 10)
+	f.requireLogCopyNode()
 	f.replaceSurvivor()
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
 
@@ -89,10 +90,10 @@ func deleteBaseCopy(shard *protocol.Shard, node protocol.NodeID) {
 	shard.BaseCopies = slices.DeleteFunc(shard.BaseCopies, func(base *protocol.Copy) bool { return base.NodeId == node })
 }
 
-// admitBaseCopy makes copy id a member if it is a base copy. The same change must start its term: the old primary does not
-// wait for it, so only the seals that justify this change keep it up to date.
+// admitBaseCopy makes copy id a member if it is a base copy or a recovering candidate. The same change must start its term: the old
+// primary does not wait for it, so only the seals that justify this change keep it up to date.
 func admitBaseCopy(shard *protocol.Shard, id protocol.CopyID) {
-	if base := shard.FindBaseCopy(id); base != nil {
+	if base := shard.FindSealableCopy(id); base != nil && shard.FindMember(id) == nil {
 		deleteBaseCopy(shard, base.NodeId)
 		shard.InSync = append(shard.InSync, base)
 	}
@@ -129,6 +130,12 @@ func (s *State) FindFetchSource(shard *protocol.Shard, replies []*protocol.SealR
 		return nil
 	}
 	return highest
+}
+
+// ReachesLogStart reports whether a complete copy whose log ends at position can fetch the entries of the shard's log copies.
+func ReachesLogStart(shard *protocol.Shard, position protocol.Position) bool {
+	partial, err := lineage.NewPartialLog(shard.GetLogStart())
+	return err == nil && position.Compare(partial.Start.Last) >= 0
 }
 
 // FindPromotableCopy returns the copy on node that accept-data-loss continues from, or nil if that starts an empty one.

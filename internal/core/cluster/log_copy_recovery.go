@@ -40,7 +40,7 @@ func appendExtendedCopy(copies []reportedCopy) []reportedCopy {
 	return copies
 }
 
-// attachLogCopy makes source a member beside the primary that assignCopies has chosen, and takes the term from that primary.
+// attachLogCopy makes source a member beside the primary that an operator's command has chosen, and takes the term from that primary.
 // The promotion that follows makes it fetch the entries of source.
 func attachLogCopy(shard *protocol.Shard, source *reportedCopy) {
 	primary, logCopy := shard.GetPrimary(), &protocol.Copy{Id: source.CopyId, NodeId: source.node.Id, IsLogCopy: true}

@@ -69,7 +69,7 @@ func (s *State) NeedsRepeatedAcceptance(shard *protocol.Shard) bool {
 	})
 }
 
-// IsSealReplyCurrent reports whether the reply comes from an intact member or a base copy, at the shard's
+// IsSealReplyCurrent reports whether the reply comes from an intact member or another sealable copy, at the shard's
 // config_version and under the current incarnation of the member's node.
 func (s *State) IsSealReplyCurrent(shard *protocol.Shard, reply *protocol.SealReply) bool {
 	member := shard.FindSealableCopy(reply.GetCopyId())
@@ -134,6 +134,10 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	case e.IsPrimaryAvailable(shard):
 		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, e.FindPrimaryNode(shard).Name)
 	}
+	logCopy, logStart := shard.FindMember(request.LogCopyId), shard.LogStart
+	if request.LogCopyId != 0 && (!logCopy.GetIsLogCopy() || logCopy.IsDamaged || logCopy.NodeId == node.Id || FindPromotableCopy(shard, node.Id) == nil) {
+		return refuseInvalid("node %s cannot continue from log copy %d of shard %d any more; repeat the command", node.Name, request.LogCopyId, shard.Id)
+	}
 	shard = e.editShard(shard)
 	if !e.isReplayBefore(Version2) {
 		shard.LastKeptCopyId = e.lastCopyID
@@ -155,6 +159,9 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	shard.InSync, shard.Recovering, shard.SuccessorCopyId = members, nil, 0
 	e.startTerm(shard, primary)
 	e.startHistory(shard)
+	if logCopy != nil {
+		attachLogCopy(shard, &reportedCopy{CopyReport: &protocol.CopyReport{CopyId: logCopy.Id, LogStart: logStart}, node: e.Nodes[logCopy.NodeId]})
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/detector"
 	"syncset/internal/core/protocol"
 )
@@ -18,6 +19,11 @@ func (l *Leader) placeLogCopies(change *protocol.ShardChange) *protocol.ShardCha
 	shard := l.state.GetShard(change.ShardId)
 	change = proto.CloneOf(change)
 	change.LogCopyNodeIds = l.planner.PlanLogCopies(shard, change.Removals)
+	for _, member := range shard.InSync {
+		if len(change.LogCopyNodeIds) > 0 && member.IsLogCopy && l.detector.GetNode(member.NodeId).Status.IsDiskFull {
+			change.Removals = append(change.Removals, member.Id)
+		}
+	}
 	if len(change.LogCopyNodeIds)+len(change.Additions)+len(change.Removals)+len(change.Rebuilds) == 0 && shard.SuccessorCopyId == 0 {
 		return nil
 	}
@@ -25,11 +31,16 @@ func (l *Leader) placeLogCopies(change *protocol.ShardChange) *protocol.ShardCha
 }
 
 // listBaseCandidates returns the base copies if the primary is down or degraded. A primary that works adds them as members instead.
+// Recovering copies may be empty, so they do not justify sealing a primary that is up.
 func (p *promoter) listBaseCandidates(shard *protocol.Shard) []*protocol.Copy {
-	if len(shard.BaseCopies) == 0 || p.detector.IsPrimaryUp(shard) && !p.detector.GetNode(shard.GetPrimary().NodeId).Status.IsDegraded {
-		return nil
+	switch {
+	case !shard.UsesLogCopies():
+	case !p.detector.IsPrimaryUp(shard):
+		return slices.Concat(shard.BaseCopies, shard.ListRecoveringCandidates())
+	case p.detector.GetNode(shard.GetPrimary().NodeId).Status.IsDegraded:
+		return shard.BaseCopies
 	}
-	return shard.BaseCopies
+	return nil
 }
 
 // canPromoteWithLogCopy reports whether a verified log copy among sealable could justify the promotion of a complete copy that ranks below limit.
@@ -53,7 +64,7 @@ func (p *promoter) addFetchSeals(shard *protocol.Shard, current *promotion, seal
 		return
 	}
 	for _, reply := range replies {
-		if candidate := shard.FindSealableCopy(reply.CopyId); !candidate.IsLogCopy {
+		if candidate := shard.FindSealableCopy(reply.CopyId); !candidate.IsLogCopy && cluster.ReachesLogStart(shard, reply.GetPosition()) {
 			sealsByNode[candidate.NodeId] = append(sealsByNode[candidate.NodeId], &protocol.Seal{
 				ShardId: shard.Id, CopyId: candidate.Id, ConfigVersion: current.configVersion,
 				Source: source, SourceNodeId: shard.FindMember(source.CopyId).NodeId,

@@ -43,7 +43,8 @@ func (e *shardEntry) discountLogCopies(id protocol.ShardID) {
 	e.logHolders, e.baseHolders = nil, nil
 }
 
-// PlanLogCopies returns the nodes of the log copies that the shard needs to accept writes without the members in removedIDs.
+// PlanLogCopies returns the nodes of the log copies that the shard needs to accept writes without the members in removedIDs,
+// and without the log copies on full disks.
 //
 // It returns none while the primary has lost two promotable members on healthy nodes, because the primary is then
 // the one that is cut off. Nor may a log copy displace a damaged member, which can be restored only while it is one.
@@ -55,7 +56,7 @@ func (p *Planner) PlanLogCopies(shard *protocol.Shard, removedIDs []protocol.Cop
 		switch {
 		case member.IsDamaged && !member.IsLogCopy:
 			return nil
-		case !node.condition.IsUp || member.IsDamaged:
+		case !node.condition.IsUp || member.IsDamaged || member.IsLogCopy && node.condition.IsDiskFull:
 		case member.IsPendingLogCopy() || !member.IsFailed && !slices.Contains(removedIDs, member.Id):
 			workingNodes = append(workingNodes, node)
 		case node.condition.IsHealthy && p.state.IsCopyVerified(member):

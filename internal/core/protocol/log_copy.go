@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // LogFetch asks a log copy for the entries that a candidate for promotion lacks, or carries them. A reply echoes the request's fields.
 type LogFetch struct {
@@ -53,12 +56,24 @@ func (s *Shard) FindBaseCopy(id CopyID) *Copy {
 	return findCopyByID(s.GetBaseCopies(), id)
 }
 
-// FindSealableCopy returns the member or base copy with this id, or nil.
+// ListRecoveringCandidates returns the recovering copies that may continue from a log copy as a base copy does. Such a copy has
+// the entry at log_start if it left in_sync just before that was set, or if it has caught up since.
+func (s *Shard) ListRecoveringCandidates() []*Copy {
+	if !s.UsesLogCopies() {
+		return nil
+	}
+	others := slices.Concat(s.InSync, s.BaseCopies)
+	return slices.DeleteFunc(slices.Clone(s.Recovering), func(recovering *Copy) bool {
+		return slices.ContainsFunc(others, func(other *Copy) bool { return other.NodeId == recovering.NodeId })
+	})
+}
+
+// FindSealableCopy returns the member, base copy or recovering candidate with this id, or nil.
 func (s *Shard) FindSealableCopy(id CopyID) *Copy {
 	if member := s.FindMember(id); member != nil {
 		return member
 	}
-	return s.FindBaseCopy(id)
+	return cmp.Or(s.FindBaseCopy(id), findCopyByID(s.ListRecoveringCandidates(), id))
 }
 
 // OmitLogCopies returns the shard as it would be without its log copies and base copies. That is s itself, which may be nil, if it has none.

@@ -28,13 +28,19 @@ func (m *CopyManager) createLogCopy(shard *protocol.Shard, id protocol.CopyID) {
 // without committed entries needs no log copy, because an empty complete copy is as quick to add.
 func (p *primary) planLogStart() []byte {
 	m := p.manager
-	if p.hasEnoughHealthyMembers() || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
+	hasBusyLogCopy := slices.ContainsFunc(p.followers, (*follower).isBusyLogCopy) // The leader replaces it if its disk is full.
+	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
 		return nil
 	}
-	if m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {
+	if !hasBusyLogCopy && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {
 		return nil
 	}
 	return p.getLineage().TruncateAfter(p.committed).EncodeLogStart()
+}
+
+// isBusyLogCopy also holds back the follower's verification, which would release no write and would unlist its replacement.
+func (f *follower) isBusyLogCopy() bool {
+	return f.isBusy && f.member.GetIsLogCopy() && !f.hasFailed
 }
 
 // isObsoleteLogCopy reports whether the shard has enough complete copies to do without this log copy. It need not have all of them.

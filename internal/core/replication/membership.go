@@ -164,7 +164,7 @@ func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
 	m := p.manager
 	isUrgent := !p.hasEnoughHealthyMembers()
-	if !f.needsAddition() || f.member.GetIsDamaged() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 ||
+	if !f.needsAddition() || f.member.GetIsDamaged() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 || f.isBusyLogCopy() ||
 		(f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return

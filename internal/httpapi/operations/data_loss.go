@@ -37,6 +37,7 @@ func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (
 		return nil, err
 	}
 	nodeID, err := findNodeID(state, call.GetParameter("node"))
+	acceptance := &protocol.DataLossAcceptance{ShardId: shardID, NodeId: nodeID}
 	// The control plane refuses an available shard and a node that is down.
 	if shard := state.GetShard(shardID).ResolveHandoff(); err == nil && !state.IsPrimaryAvailable(shard) && state.IsNodeAlive(nodeID) {
 		reports := catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
@@ -46,8 +47,10 @@ func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (
 			reports[nodeID], _ = h.catalog.GetNodeReport(ctx, nodeID)
 		}
 		err = checkPromotedCopy(state, shard, reports, nodeID, call.GetBool("allow_empty_primary", false))
+		if err == nil {
+			acceptance.LogCopyId, err = chooseLogCopy(state, shard, reports, nodeID)
+		}
 	}
-	acceptance := &protocol.DataLossAcceptance{ShardId: shardID, NodeId: nodeID}
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
 }
 
@@ -96,6 +99,36 @@ func checkForLaterCopy(state *cluster.State, shard *protocol.Shard, reports map[
 		state.Nodes[nodeID].Name, position, state.Nodes[copies[0].nodeID].Name, copies[0].position)
 }
 
+// chooseLogCopy returns the live log copy with the most entries that the copy on nodeID lacks and can fetch, or zero.
+func chooseLogCopy(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport, nodeID protocol.NodeID) (chosenID protocol.CopyID, err error) {
+	highest, _ := findReportedPosition(reports[nodeID], cluster.FindPromotableCopy(shard, nodeID).GetId())
+	if !cluster.ReachesLogStart(shard, highest) {
+		return 0, nil
+	}
+	for _, member := range shard.InSync {
+		if !member.IsLogCopy || member.IsDamaged || member.NodeId == nodeID || !state.IsNodeAlive(member.NodeId) {
+			continue
+		}
+		if reports[member.NodeId] == nil {
+			return 0, rest.NewArgumentError("node [%s] did not report the position of its log copy; repeat the command, or stop that node first", state.Nodes[member.NodeId].Name)
+		}
+		if position, isDamaged := findReportedPosition(reports[member.NodeId], member.Id); !isDamaged && position.Compare(highest) > 0 {
+			chosenID, highest = member.Id, position
+		}
+	}
+	return chosenID, nil
+}
+
+// findReportedPosition returns zero if report, which may be nil, lacks the copy.
+func findReportedPosition(report *service.NodeReport, id protocol.CopyID) (position protocol.Position, isDamaged bool) {
+	for _, c := range cmp.Or(report, &service.NodeReport{}).Copies {
+		if c.Copy == id {
+			return protocol.Position{Term: c.LastTerm, SeqNo: c.LastSeqNo}, c.IsDamaged
+		}
+	}
+	return position, false
+}
+
 // liveCopy is a copy that accept-data-loss can promote. Its position is zero if its node has not reported it.
 type liveCopy struct {
 	nodeID   protocol.NodeID
@@ -105,14 +138,9 @@ type liveCopy struct {
 // rankLiveCopies returns the shard's promotable copies, the one with the highest position first.
 func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport) (copies []liveCopy) {
 	for _, listed := range slices.Concat(shard.GetInSync(), shard.GetRecovering(), shard.GetBaseCopies()) {
-		var reported service.CopyReport
-		for _, c := range cmp.Or(reports[listed.NodeId], &service.NodeReport{}).Copies {
-			if c.Copy == listed.Id {
-				reported = c
-			}
-		}
-		if state.IsNodeAlive(listed.NodeId) && cluster.FindPromotableCopy(shard, listed.NodeId) == listed && !reported.IsDamaged {
-			copies = append(copies, liveCopy{listed.NodeId, protocol.Position{Term: reported.LastTerm, SeqNo: reported.LastSeqNo}})
+		position, isDamaged := findReportedPosition(reports[listed.NodeId], listed.Id)
+		if state.IsNodeAlive(listed.NodeId) && cluster.FindPromotableCopy(shard, listed.NodeId) == listed && !isDamaged {
+			copies = append(copies, liveCopy{listed.NodeId, position})
 		}
 	}
 	slices.SortStableFunc(copies, func(a, b liveCopy) int { return b.position.Compare(a.position) })
