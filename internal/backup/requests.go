@@ -153,7 +153,6 @@ func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, r
 	snapshot.FormatVersion = repository.FormatLargeParts
 	all := state.BuildSnapshot()
 	metadata := &protocol.StateDelta{ClusterId: all.ClusterId, Indices: indices}
-	state.RecordAncestry(metadata)
 	if snapshot.IncludesGlobalState {
 		metadata.Templates, metadata.Users, metadata.Settings = all.Templates, all.Users, all.Settings
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"syncset/internal/backup/repository"
@@ -104,10 +105,17 @@ func (j restoreJob) attemptRestore(ctx context.Context, r *repository.Repository
 	return j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
 }
 
+// lostHistoryNumber matches no cursor. It is for a snapshot that is newer than the disks from which the cluster has continued,
+// because the shard may then have used the snapshot's seq_nos for other writes, under the same history id.
+const lostHistoryNumber = math.MaxUint64
+
 func (j restoreJob) readManifest(ctx context.Context, transfer repository.Transfer) (*repository.ShardManifest, error) {
 	manifest, err := transfer.Repository.ReadManifest(ctx, j.restore.SnapshotId, j.source)
 	if err == nil {
 		*j.end = snapshotEnd{manifest.Contents.Summary.Applied, manifest.HistoryNumber}
+		if j.Node.GetState().HasLostState(manifest.StateID) {
+			j.end.historyNumber = lostHistoryNumber
+		}
 		j.status.hasReadManifest = true
 	}
 	return manifest, err

@@ -77,7 +77,9 @@ func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, sh
 			source.Manifest.Summary = state.ExcludeAgePause(state.FindIndexByUUID(shard.IndexUUID), source.Manifest.Summary)
 			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, PartSize: repository.LargePartSize, Logger: j.Logger}
 			historyNumber := getHistoryNumber(state, shard, source.Manifest.Summary.Applied.Term)
-			return upload.UploadShard(ctx, source, repository.ShardManifest{Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber})
+			return upload.UploadShard(ctx, source, repository.ShardManifest{
+				Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber, StateID: state.GetID(),
+			})
 		})
 	})
 }

@@ -25,7 +25,7 @@ var mergeMutations = map[string]patch{
 	"ignore removals after the fork":         {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case true:"},
 	"store a record that the shard removed":  {mergeDecisionSource, "case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:", "case false:"},
 	"store what a merged copy has purged":    {mergeDecisionSource, " && isOutdatedByMergedCopy(offered, target):", " && false:"},
-	"report no purge of a continued history": {"recordmerge/purges.go", "check.purgeHorizon > commonSeqNo ||", "false ||"},
+	"report no purge of a continued history": {"recordmerge/purges.go", "commonSeqNo >= protocol.FirstWriteSeqNo ||", "false ||"},
 	"offer uncommitted entries":              {mergeSelectionSource, "return r.SeqNo <= s.copies[copyIndex].CommittedSeqNo && ", "return "},
 	"let an uncommitted entry hide others":   {mergeSelectionSource, "if c.isCommitted && !other.isCommitted {", "if false {"},
 	"select the highest seq_no of all":       {mergeSelectionSource, " && s.isInLog(c.Record, other.CopyIndex) ||", " ||"},

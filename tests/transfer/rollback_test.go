@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
 )
 
 // Every process returns with an image, and the operator later restores a snapshot that is newer than the images.
@@ -46,4 +47,27 @@ func TestCursorOfARolledBackClusterRereadsALaterSnapshot(t *testing.T) {
 		t.Errorf("last_surviving_seq_no is %s, expected -1", survivors)
 	}
 	requireIDs(t, cluster, refusal.Get("resume_cursor").Str, "a b c d e f g h")
+}
+
+// The snapshot's start is the first change of a new leader, and the control plane is recovered afterwards.
+func TestCursorKeepsItsPositionInASnapshotOfAnotherLeader(t *testing.T) {
+	cluster := startSingleNode(t, `"number_of_shards":1`, "--repository-path", t.TempDir())
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "backups"}}`)
+	writeIDs(cluster, "a b")
+	cursor, controller := requireIDs(t, cluster, "", "a b"), cluster.GetControllers()[0]
+	cluster.RequireNoError(controller.Restart())
+	cluster.RequireGreen()
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/first?wait_for_completion=true", "")
+	controller.Kill()
+	cluster.RequireNoError(controller.Wipe())
+	cluster.RequireNoError(controller.Start())
+	_, err := testcluster.RunCommand(t, "recover-cluster", "--controllers", controller.ListenAddress, "--timeout", testcluster.WaitTimeout.String())
+	cluster.RequireNoError(err)
+	cluster.RequireGreen()
+
+	cluster.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/first/_restore?wait_for_completion=true", "")
+	if survivors := waitForRefusal(t, cluster, cursor, "restored").Get("last_surviving_seq_no").Raw; survivors != `{"0":1}` {
+		t.Errorf("last_surviving_seq_no is %s, expected that of b", survivors)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/engine"
 	"syncset/internal/service"
 )
@@ -44,6 +45,8 @@ type ShardManifest struct {
 	RetentionClock time.Duration
 	// HistoryNumber is 1 + the Shard.history_id of Contents, or zero if that is unknown.
 	HistoryNumber uint64 `json:",omitempty"`
+	// StateID is that of the cluster state at the upload, or zero.
+	StateID cluster.StateID `json:",omitzero"`
 	// Tables holds the files of Contents by hash.
 	Tables  map[string]File
 	Records File

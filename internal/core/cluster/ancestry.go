@@ -29,16 +29,21 @@ func (s *State) LacksAncestor(previous *State) bool {
 	return previous.Version > s.Version || actual.GetId() != expected.Id
 }
 
-// RecordAncestry makes the metadata of a snapshot that begins in s identify its history, for HasLostSnapshotHistory.
-// It names the next version, because the snapshot's start is the first change that an image of the disks can lack.
-func (s *State) RecordAncestry(metadata *protocol.StateDelta) {
-	if leadership := s.findLeadership(s.Version); leadership != nil {
-		metadata.Version, metadata.Leaderships = s.Version+1, []*protocol.Leadership{leadership}
-	}
+// StateID identifies a state among all histories of all clusters.
+type StateID struct {
+	ClusterID             string
+	Version, LeadershipID uint64
 }
 
-// HasLostSnapshotHistory reports whether this cluster took the snapshot with metadata, and s may descend from older disks.
-// Its shards can then have used the snapshot's seq_nos for other writes, under the same history id.
-func (s *State) HasLostSnapshotHistory(metadata *protocol.StateDelta) bool {
-	return s.HasVersion(VersionTermLineage) && metadata.ClusterId == s.ClusterID && s.LacksAncestor(&State{Version: metadata.Version, leaderships: metadata.Leaderships})
+// GetID returns the zero value if s has no record of the leadership that produced it.
+func (s *State) GetID() StateID {
+	if leadership := s.findLeadership(s.Version); leadership != nil {
+		return StateID{s.ClusterID, s.Version, leadership.Id}
+	}
+	return StateID{}
+}
+
+// HasLostState is LacksAncestor for the state with id. It is false for a state of another cluster.
+func (s *State) HasLostState(id StateID) bool {
+	return id.ClusterID == s.ClusterID && s.LacksAncestor(&State{Version: id.Version, leaderships: []*protocol.Leadership{{Id: id.LeadershipID}}})
 }

@@ -29,8 +29,11 @@ func NewPurgeCheck(offered protocol.Origin) protocol.Origin {
 
 func decidePurgeCheck(check origin, target *partition.Summary) Decision {
 	commonSeqNo := lineage.Compare(check.history, target.GetLineage()).CommonSeqNo
+	if check.purgeHorizon <= commonSeqNo {
+		return Conflict // The shard has applied those deletions itself.
+	}
 	isOutdated := func(merged []byte) bool { return check.mayHavePurgedDeletionOf(decodeOrigin(protocol.Origin(merged))) }
-	if commonSeqNo >= protocol.FirstWriteSeqNo && check.purgeHorizon > commonSeqNo || slices.ContainsFunc(target.MergedOrigins, isOutdated) {
+	if commonSeqNo >= protocol.FirstWriteSeqNo || slices.ContainsFunc(target.MergedOrigins, isOutdated) {
 		return Superseded
 	}
 	return Conflict

@@ -19,3 +19,15 @@ func TestOriginFromALogCopyNamesThePurgesOfItsBaseCopy(t *testing.T) {
 		t.Errorf("the origin is %+v, expected the log copy's history and purgeHorizon=4", offered)
 	}
 }
+
+// The shard has merged documents from its own earlier snapshot, and gets a file of its own history.
+func TestPurgesOfTheShardItselfAreNotReported(t *testing.T) {
+	term := protocol.LineageElement{Position: protocol.Position{Term: 1, SeqNo: 1}, ID: protocol.TermID{1}}
+	buildHistory := func(seqNo uint64) lineage.Lineage { return lineage.New(term, protocol.Position{Term: 1, SeqNo: seqNo}) }
+	target := partition.Summary{Applied: buildHistory(30).Last, TermStarts: lineage.Terms{term}, MergedOrigins: [][]byte{[]byte(NewOrigin(buildHistory(5), 2))}}
+	var check protocol.Write
+	check.SetMerge(1, NewPurgeCheck(origin{2, buildHistory(20), 10, 1}.encodeOrigin()))
+	if decision := Decide(&check, &protocol.Document{}, &target); decision != Conflict {
+		t.Errorf("decision=%d, expected Conflict, which reports nothing", decision)
+	}
+}
