@@ -100,3 +100,10 @@ Each row changes one thing in "Both", which had 2.48, 2.26 and 2.26 ms in the se
 
 The wrong guess was that hand-offs between goroutines dominate. Removing most of them saved 10 µs per pass. More threads trade 10% more CPU time for 7% less latency, so the default stays.
 The batch interval is already off at this rate. The timer slack's cost suggests that the runtime's monitor thread, which the log's blocking calls keep awake, uses much CPU time. Asynchronous log writes would avoid that, and were not tried.
+
+The code of the first four rows is in the commits `6317029` and `1ccb3dc`, which are in the history but not in the tree.
+
+## With the quarantine, log copies and the new scheduler
+
+Three alternating runs of `fba6b74` and the rebuilds beside it gave [the manual's figures](../docs/benchmarks.md#the-write-path): 0.42 times the median and 0.56 times the p99 on six nodes, and 0.28 times the median on twenty.
+The workload `busy-parcels` was 6% slower, and 24% in the worst run. Its pages read whole histories, so it gains nothing from the write path. The cause of the loss was not looked for; the scheduler's limit on hot shards is the likeliest.
