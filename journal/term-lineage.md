@@ -54,4 +54,5 @@ At seed 175824, a recovery lost an acceptance of data loss that no node had save
 - A seal reply has only a position. If a node of another history joins as a member, it can be promoted. The other copies then refuse it with an alarm and keep their data.
 - A node whose unsaved term is from another history no longer exits. Its copy raises the alarm, and `status` names it.
 - A restored index still decides by the snapshot's history id where a cursor of the original index resumes. Its primary then checks that cursor's term, if the snapshot must have it.
+  [A later fix](test-of-lineage-and-retention.md) covers a cluster that was started from images.
 - A manifest grows by about 70 bytes per term.
