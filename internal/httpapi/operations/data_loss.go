@@ -139,7 +139,7 @@ type liveCopy struct {
 func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport) (copies []liveCopy) {
 	for _, listed := range slices.Concat(shard.GetInSync(), shard.GetRecovering(), shard.GetBaseCopies()) {
 		position, isDamaged := findReportedPosition(reports[listed.NodeId], listed.Id)
-		if state.IsNodeAlive(listed.NodeId) && cluster.FindPromotableCopy(shard, listed.NodeId) == listed && !isDamaged {
+		if state.IsNodeAlive(listed.NodeId) && cluster.FindPromotableCopy(shard, listed.NodeId).GetId() == listed.Id && !isDamaged {
 			copies = append(copies, liveCopy{listed.NodeId, position})
 		}
 	}
