@@ -24,7 +24,7 @@ The command, the page, the health endpoints and the metrics use it. Likewise `ch
 | Chosen: the reporting node asks the primary, which runs the round that confirms a read | No new replication message, and no cluster version |
 
 Only the shards that would otherwise be reported as refusing writes, and that have a member on a node that is listed as down, are checked. A healthy cluster sends nothing.
-A primary with a failed member answers at once. A silent node delays a report by at most 0.4 s, and the answers are reused for a second. A primary of 0.4.0 gives no answer, so the state decides as before.
+A primary with a failed member that does not reply answers at once. A silent node delays a report by at most 0.4 s, and the answers are reused for a second. A primary of 0.4.0 gives no answer, so the state decides as before.
 
 **Wrong guesses.**
 
@@ -33,6 +33,8 @@ A primary with a failed member answers at once. A silent node delays a report by
 
 **Limits.** `_cluster/health` keeps its documented colors, so a shard that has a primary but refuses reads is yellow there. Without a leader, a broken link between a primary and a replica that both
 answer the reporting node shows only in the rate of failed operations.
+
+A later test added [hung disks and relays](test-of-status-and-upgrade.md#the-status).
 
 **Racks.** The warning depends on the sizes of the racks, not on the current placement, so `drain` can print it before a copy has moved. It is not a refusal, because replacing a rack passes through that layout.
 The limit for uneven racks is a ratio above 2, since a growing cluster has racks of 2, 1 and 1 nodes. A node becomes unready once it is drained, not when it starts draining:
