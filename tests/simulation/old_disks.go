@@ -82,8 +82,11 @@ func (s *session) repeatRegistration(current uint64) {
 }
 
 // hasUnsavedAcceptance reports whether accept-data-loss has made node a sole member under an incarnation that the node stopped
-// before saving. The control plane cannot know that this primary never served, so the operator must repeat the command.
+// before saving. That can happen only before finalize-upgrade, and the operator must then repeat the command.
 func (c *checker) hasUnsavedAcceptance(node protocol.NodeID) bool {
+	if !c.world.options.startsUnfinalized {
+		return false
+	}
 	for shard := range c.state.IterateShards {
 		if primary := shard.GetPrimary(); len(shard.InSync) == 1 && primary.GetNodeId() == node && shard.HistoryId == shard.PrimaryTerm &&
 			primary.VerifiedIncarnation > c.world.nodesByID[node].disk.getStamp().GetIncarnation() {

@@ -206,3 +206,12 @@ func TestRecoveryKeepsAMarkedMemberFromJustifyingAShorterLog(t *testing.T) {
 	}
 	f.expectRefused(promotion, "old disk")
 }
+
+func TestAcceptanceUnderAnUnsavedIncarnationMarksNoCopy(t *testing.T) {
+	f := newFixture(t, 0)
+	stamp := f.recordStamp(1, 100)
+	f.expectMark(1, stamp, false)
+	f.expectApplied(buildDataLossAcceptance(1))
+	f.expectMark(1, stamp, false)
+	f.expectApplied(f.buildPromotion(1, map[uint64]uint64{1: 5}))
+}

@@ -162,6 +162,9 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	if logCopy != nil {
 		attachLogCopy(shard, &reportedCopy{CopyReport: &protocol.CopyReport{CopyId: logCopy.Id, LogStart: logStart}, node: e.Nodes[logCopy.NodeId]})
 	}
+	if e.HasVersion(VersionDiskStamps) && e.GetRecordedStamp(node.Id).GetIncarnation() < node.Incarnation {
+		e.deferSoleVerification(shard, node.SavedIncarnation)
+	}
 	return nil
 }
 
