@@ -34,11 +34,12 @@ by a reader who had not written them. It took an hour on eight cores of a busy m
 | Full disks | A shortened retention freed a full disk from inside a partition. A diverged copy on a full disk stayed while its shard's documents expired |
 | Simulator | 15,000 seeds with forks. Four failures were errors of its checks, below. Two more passed after another change of the simulator |
 
-The clocks of real processes jumped only by pauses, because the machine's wall clock could not be set. No run made a diverged member win a promotion on purpose.
+The clocks of real processes jumped only by pauses, because the machine's wall clock could not be set.
 
 ## Limits that the runs showed
 
 - After a rolling upgrade, a replica that flushed its current term under 0.4.0 lacks that term's id. In 5 of 8 such runs, an import listed lost updates as conflicts instead of applying them. The next change of primary ends that.
+- A member from another history was promoted in two runs that forced it. Reads then returned its history, the cursor got 410, and `status` named the other two copies, which kept their writes.
 - Before `finalize-upgrade`, an import through a primary of 0.4.0 stores missing keys, and so brought back expired documents.
 - At version 4, a recovery without a node still lets that node delete its unlisted copy, because no discard is recorded there.
 - A listed copy that has diverged keeps its shard at two copies until the operator discards it, even beside a spare node.
