@@ -35,9 +35,10 @@ type Effects interface {
 type classState struct {
 	queue              creditList
 	heldCost, heldSize int
-	// servesNewest reverses the order until the queue is empty. New requests then have a low latency both during
-	// and right after an overload, and no work goes to clients that are about to time out.
+	// servesNewest reverses the order until the credits from before overflowTime have left the queue. New requests then
+	// have a low latency both during and right after an overload, and no work goes to clients that are about to time out.
 	servesNewest bool
+	overflowTime time.Duration
 	// hasAbandonedOldest means that the oldest credit's client has disconnected in this period, and servesNewestInPeriod
 	// that one did in the previous period. The order is then reversed only for this one, because a saturated queue never empties.
 	hasAbandonedOldest, servesNewestInPeriod bool
@@ -204,7 +205,7 @@ func (s *Scheduler) unlinkCredit(credit *Credit) {
 			state.nextPart = nil
 		}
 		if state.queue.removeCredit(credit); state.queue.length == 0 {
-			state.servesNewest, state.servesNewestInPeriod, state.hasAbandonedOldest = false, false, false
+			state.servesNewest, state.servesNewestInPeriod, state.hasAbandonedOldest, state.overflowTime = false, false, false, 0
 		}
 	} else if credit.state == creditHeld {
 		s.held.removeCredit(credit)
@@ -293,7 +294,7 @@ func (s *Scheduler) Tick(effects Effects) {
 	}
 	if elapsed >= updateInterval {
 		for i := range s.classes {
-			s.classes[i].servesNewestInPeriod, s.classes[i].hasAbandonedOldest = s.classes[i].hasAbandonedOldest, false
+			s.classes[i].updateOrder()
 		}
 	}
 }

@@ -64,9 +64,15 @@ func (s *Scheduler) refuseOverflow(effects Effects) {
 				longest = state
 			}
 		}
-		longest.servesNewest, s.losses.hasOverflowed = true, true
+		longest.servesNewest, longest.overflowTime, s.losses.hasOverflowed = true, s.now, true
 		s.refuseCredit(longest.queue.first, effects)
 	}
+}
+
+// updateOrder ends a period. A reversed order must not outlast its cause, because it starves the oldest requests.
+func (c *classState) updateOrder() {
+	c.servesNewest = c.servesNewest && c.queue.first.stateTime <= c.overflowTime
+	c.servesNewestInPeriod, c.hasAbandonedOldest = c.hasAbandonedOldest, false
 }
 
 func (s *Scheduler) hasWaitExpired(credit *Credit) bool {
