@@ -13,13 +13,16 @@ The real processes shared eight cores of an overloaded machine, so their latenci
 | The same after an overflow of the queue | In the model only: 6,343 refusals in 3 s, long after a burst had ended | The order returns once the requests from before the overflow are gone | `TestRefusalsEndAfterAnOverflowAlthoughTheQueueStays` |
 | A stalled shard blocked healthy ones. Each refused attempt was encoded and decoded again every 64 ms. Release 0.4.0 has this too | With a replica and the controller paused, 200 uploads of 1 MB took the primary's event loop. A healthy shard completed 5 to 10 uploads in 6 s (four runs), and single writes took up to 1.5 s. With the fix, it completed 155, and they took up to 0.6 s | A shard's refused batches of 16 KiB or more share one backoff | `TestRetriesOfLargeWritesDoNotMultiplyWithTheirNumber` |
 
+The shared backoff was also run under backpressure, with three senders and a budget of 256 MiB, twice each and alternately. Uploads that succeeded whole rose from 77 and 121 to 142 and 133.
+Writes of 8 MB got 429 more often: 4 of 58 against 1 of 47.
+
 A node of 0.4.0 does not report its merges, so they can still move its copies during an upgrade.
 
 ## What held
 
 - **Scheduler.** Documents of 16 MB beside small ones; two indices of 1,024 shards with four classes at once; a burst after an idle period; an index deleted under load; a killed node, and a pause of 3 s of the receiving node; a paused primary with and without a controller; a hot shard with 4,000 connections.
-  Each backlog drained, and no process crashed. About 5,400 keys were read back: none had a write that got 429 or 503, and the updates of one `_bulk` for one key had consecutive versions. With a budget of 1 GiB, the largest resident size was 865 MiB.
-- **Placement.** One and two racks; four copies in three racks; a restore, a drain and `remove-node` during a zone's outage; a node that changes its rack; a leader change after `undrain`; nodes of 0.4.0 beside new ones.
+  Each backlog drained, and no process crashed. About 5,500 keys were read back: none had a write that got 429 or 503, and the updates of one `_bulk` for one key had consecutive versions. With a budget of 1 GiB, the largest resident size was 865 MiB.
+- **Placement.** One and two racks; four copies in three racks; a restore, a drain and `remove-node` during a zone's outage; a node that changes its rack; a leader change after `undrain`; nodes of 0.4.0 beside new ones; two restores and a force merge with one disk of a fifth of the others' size.
   After the fix, 700 random sequences of rack losses, restarts, drains, removals and leader changes in the leader's model, with one to four racks and replicas, all ended green.
 
 Steps of the wall clock were not injected. The scheduler uses that clock only to choose when it lowers a raised target.
