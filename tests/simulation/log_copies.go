@@ -128,9 +128,9 @@ func (c *checker) checkLogCopies(previous, shard *protocol.Shard) {
 	}
 }
 
-// canContinueLog reports whether an intact member or base copy has the entry at which the log copy source begins.
+// canContinueLog reports whether an intact member, base copy or recovering candidate has the entry at which the log copy source begins.
 func (w *world) canContinueLog(shard *protocol.Shard, source *storedCopy) bool {
-	return slices.ContainsFunc(slices.Concat(shard.InSync, shard.BaseCopies), func(listed *protocol.Copy) bool {
+	return slices.ContainsFunc(slices.Concat(shard.InSync, shard.BaseCopies, shard.ListRecoveringCandidates()), func(listed *protocol.Copy) bool {
 		d := w.nodesByID[listed.NodeId].disk
 		stored := d.findCopy(listed.Id)
 		return !listed.IsLogCopy && !listed.IsDamaged && d.nodeID == listed.NodeId && stored != nil && !stored.isCorrupt &&

@@ -157,7 +157,13 @@ func (n *node) removeNode() {
 }
 
 func (n *node) acceptDataLoss() {
-	n.world.submitAdmin(buildDataLossRequest(scenarioShardID, n))
+	request := buildDataLossRequest(scenarioShardID, n)
+	for _, member := range n.world.checker.state.GetShard(scenarioShardID).GetInSync() {
+		if member.IsLogCopy && n.world.checker.state.IsNodeAlive(member.NodeId) {
+			request.GetAcceptDataLoss().LogCopyId = member.Id
+		}
+	}
+	n.world.submitAdmin(request)
 }
 
 func (s *scenario) saveDisk(m *machine) {
