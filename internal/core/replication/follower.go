@@ -40,7 +40,9 @@ type follower struct {
 
 	mode         followerMode
 	isReadingLog bool
-	sent         protocol.Position
+	// hasTriedLogStart keeps a follower that lacks the entry at log_start from being probed for it forever.
+	hasTriedLogStart bool
+	sent             protocol.Position
 	// sentCheckpoint is the last global checkpoint sent, and requestedRound the last round that
 	// needs a reply.
 	sentCheckpoint uint64
@@ -132,7 +134,7 @@ func (f *follower) startProbing() {
 // resetProgress forgets what an earlier incarnation reported.
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
-	f.followerRecords = followerRecords{}
+	f.followerRecords, f.hasTriedLogStart = followerRecords{}, false
 	f.progressTime = f.primary.manager.now
 	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()

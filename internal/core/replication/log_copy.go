@@ -38,6 +38,22 @@ func (p *primary) planLogStart() []byte {
 	return p.getLineage().TruncateAfter(p.committed).EncodeLogStart()
 }
 
+// tryResumeAtLogStart probes for the entry at log_start, after which the log is kept, and reports whether it did. A follower
+// resumes after its applied position, which can precede that entry although the follower has it.
+func (f *follower) tryResumeAtLogStart() bool {
+	if f.hasTriedLogStart || !f.primary.config.UsesLogCopies() {
+		return false
+	}
+	partial, err := lineage.NewPartialLog(f.primary.config.LogStart)
+	if err != nil || partial.Start.Last.SeqNo <= f.sent.SeqNo {
+		return false
+	}
+	f.hasTriedLogStart = true
+	f.rewindTo(partial.Start.Last)
+	f.startProbing()
+	return true
+}
+
 // isBusyLogCopy also holds back the follower's verification, which would release no write and would unlist its replacement.
 func (f *follower) isBusyLogCopy() bool {
 	return f.isBusy && f.member.GetIsLogCopy() && !f.hasFailed

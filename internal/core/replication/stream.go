@@ -137,6 +137,7 @@ func (job *LogReadJob) finishJob() {
 		f.sendLoggedEntries(job.Entries, job.committed)
 	case f.isEmpty:
 		f.startSnapshot()
+	case f.tryResumeAtLogStart():
 	default:
 		f.mode = modeRebuild
 		f.markFailed()
