@@ -92,10 +92,22 @@ func deleteBaseCopy(shard *protocol.Shard, node protocol.NodeID) {
 
 // admitBaseCopy makes copy id a member if it is a base copy or a recovering candidate. The same change must start its term: the old
 // primary does not wait for it, so only the seals that justify this change keep it up to date.
+//
+// It replaces a log copy on the same node. If that was the last one, the base copies have nothing left to continue from,
+// and the candidate may lack the log from before its snapshot, so the next log copy gets a new log_start.
 func admitBaseCopy(shard *protocol.Shard, id protocol.CopyID) {
-	if base := shard.FindSealableCopy(id); base != nil && shard.FindMember(id) == nil {
-		deleteBaseCopy(shard, base.NodeId)
+	base := shard.FindSealableCopy(id)
+	if base == nil || shard.FindMember(id) != nil {
+		return
+	}
+	deleteBaseCopy(shard, base.NodeId)
+	index := findIndexByNode(shard.InSync, base.NodeId)
+	if index < 0 {
 		shard.InSync = append(shard.InSync, base)
+		return
+	}
+	if shard.InSync[index] = base; !slices.ContainsFunc(shard.InSync, (*protocol.Copy).GetIsLogCopy) {
+		shard.LogStart, shard.BaseCopies = nil, nil
 	}
 }
 

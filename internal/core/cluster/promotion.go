@@ -109,7 +109,9 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	}
 	// A member that failed under the old primary may be reachable from the new one.
 	for _, reply := range promotion.Replies {
-		shard.FindSealableCopy(reply.CopyId).IsFailed = false
+		if member := shard.FindMember(reply.CopyId); member != nil {
+			member.IsFailed = false
+		}
 	}
 	retainMembers(shard, func(member *protocol.Copy) bool { return findReply(promotion.Replies, member.Id) != nil })
 	return nil

@@ -64,7 +64,7 @@ func (s *Shard) ListRecoveringCandidates() []*Copy {
 	}
 	others := slices.Concat(s.InSync, s.BaseCopies)
 	return slices.DeleteFunc(slices.Clone(s.Recovering), func(recovering *Copy) bool {
-		return slices.ContainsFunc(others, func(other *Copy) bool { return other.NodeId == recovering.NodeId })
+		return slices.ContainsFunc(others, func(other *Copy) bool { return other.NodeId == recovering.NodeId && !other.IsLogCopy })
 	})
 }
 
