@@ -63,3 +63,4 @@ Calling every torn batch routine would end those warnings. That was rejected: wh
 | `TestCursorOfALostEntryIsRefused` | It stops the controller so that the old disk stays undetected, and its expected cursor is more exact |
 | The simulator's check of commit records | It still applies at cluster version 4. Its successor covers every discarded write, acknowledged or not |
 | `TestCopyWithLostWritesIsKeptForSalvage` and `TestUnsavedTermOfAnotherHistoryIsDetected` | They wait 1 s where the table says 250 ms. The simulator checks that bound, but assumed the log's 160 ms, which nothing tested. `TestCommitMarkIsDurableAfter160Milliseconds` now does |
+| `TestSalvagedCopiesCanBeImportedInEitherOrder` and `TestCopyThatARecoveryLackedIsImportedWithoutConflicts` | They failed with one round, because `salvage` lists the writes of the last 250 ms before a crash as unconfirmed. This test added the same wait to them, and kept their assertions |

@@ -31,6 +31,12 @@ func (f *fixture) salvageNodes(nodes ...*devcluster.Process) string {
 	return outputPath
 }
 
+// killAfterCommitMarks waits first, because a write from the last 250 ms has no commit mark, and salvage lists it as unconfirmed.
+func killAfterCommitMarks(nodes ...*devcluster.Process) {
+	time.Sleep(time.Second)
+	devcluster.KillAll(nodes...)
+}
+
 // writeWhenAvailable tolerates the 404 of a repeated deletion.
 func (f *fixture) writeWhenAvailable(method, id, body string) {
 	f.t.Helper()
@@ -66,10 +72,10 @@ func TestSalvagedCopiesCanBeImportedInEitherOrder(t *testing.T) {
 				f.writeWhenAvailable(http.MethodPut, id, `{"state":"earlier"}`)
 			}
 			outdated, members := f.RequireCopies("scans", 0)
-			outdated.Kill()
+			killAfterCommitMarks(outdated)
 			f.writeWhenAvailable(http.MethodPut, "updated", `{"state":"later"}`)
 			f.writeWhenAvailable(http.MethodDelete, "deleted", "")
-			devcluster.KillAll(members...)
+			killAfterCommitMarks(members...)
 			paths := []string{f.salvageNodes(outdated), f.salvageNodes(members...)}
 			if isLatestFirst {
 				slices.Reverse(paths)
@@ -109,10 +115,10 @@ func TestCopyThatARecoveryLackedIsImportedWithoutConflicts(t *testing.T) {
 	}
 	primary, replicas := f.RequireCopies("scans", 0)
 	outdated, missing := replicas[0], []*devcluster.Process{primary, replicas[1]}
-	outdated.Kill()
+	killAfterCommitMarks(outdated)
 	f.writeWhenAvailable(http.MethodPut, "updated", `{"state":"later"}`)
 	f.writeWhenAvailable(http.MethodDelete, "deleted", "")
-	devcluster.KillAll(missing...)
+	killAfterCommitMarks(missing...)
 	eraseControllers(f.Cluster)
 	f.RequireNoError(outdated.Start())
 	_, err := f.runCommand("recover-cluster", "--controllers", f.GetControllers()[0].ListenAddress, "--accept-data-loss", "--timeout", "20s")
