@@ -23,9 +23,11 @@ A node of 0.4.0 does not report its merges, so they can still move its copies du
 - **Scheduler.** Documents of 16 MB beside small ones; two indices of 1,024 shards with four classes at once; a burst after an idle period; an index deleted under load; a killed node, and a pause of 3 s of the receiving node; a paused primary with and without a controller; a hot shard with 4,000 connections.
   Each backlog drained, and no process crashed. About 5,500 keys were read back: none had a write that got 429 or 503, and the updates of one `_bulk` for one key had consecutive versions. With a budget of 1 GiB, the largest resident size was 865 MiB.
 - **Placement.** One and two racks; four copies in three racks; a restore, a drain and `remove-node` during a zone's outage; a node that changes its rack; a leader change after `undrain`; nodes of 0.4.0 beside new ones; two restores and a force merge with one disk of a fifth of the others' size.
-  After the fix, 700 random sequences of rack losses, restarts, drains, removals and leader changes in the leader's model, with one to four racks and replicas, all ended green.
+  The leader's model ran 3,000 random sequences of rack losses, restarts, drains, removals and leader changes, with one to four racks and replicas. One showed that the first fix
+  still let a shard with four copies lose a rack (`TestDrainDuringARackLossKeepsBothRacksOfAShardWithFourCopies`). With that fixed, no drop cost a rack, each shard got the replacement that it needed, and all ended green.
 
-Steps of the wall clock were not injected. The scheduler uses that clock only to choose when it lowers a raised target.
+The scheduler's model also ran 150 random sequences of slowdowns, stalls, bursts and forward clock jumps of up to a day. Each backlog was gone 7 s later. No clock was stepped under real processes.
+Neither randomized test is in the repository.
 
 ## Limits that remain
 

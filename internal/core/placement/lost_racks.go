@@ -69,11 +69,14 @@ func (p *Planner) isLostRackWithinRebuildDelay() bool {
 }
 
 // isSurplusMemberNeededForItsRack reports whether the surplus member is the shard's only working copy in its rack, and
-// its replacement belongs in a lost rack. A drain then waits for that rack.
+// its replacement belongs in that rack or in a lost one. A drain then waits for that replacement.
 func (p *Planner) isSurplusMemberNeededForItsRack(shard *protocol.Shard, copies copySummary) bool {
 	node := p.nodes[p.chooseSurplusMember(shard).NodeId]
+	keepsRack := func(other *nodeEntry) bool {
+		return other.record.Rack == node.record.Rack && !other.record.IsDraining && !other.record.IsReplaced
+	}
 	return node.condition.IsUp && !containsRack(copies.finalNodes, node.record.Rack) &&
-		(p.getLostRacks()[node.record.Rack] || p.rackCount >= int(shard.TargetCopyCount))
+		(p.rackCount >= int(shard.TargetCopyCount) || slices.ContainsFunc(p.nodeList, keepsRack))
 }
 
 // ListAwaitedRacks returns, in order, the lost racks if the shard waits for their return instead of a rebuild.
