@@ -83,6 +83,7 @@ func TestMutationsAreDetected(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			selection := "^TestSeeds$"
 			if m.scenario != "" {
 				selection = "^TestScenarios$/^" + m.scenario + "$"

@@ -22,7 +22,7 @@ var mergeMutations = map[string]patch{
 	"let the higher version win a conflict":  {mergeDecisionSource, "case stored.isAtOrBefore(offered),", "case write.Version > current.Version, stored.isAtOrBefore(offered),"},
 	"store no origin":                        {mergeDecisionSource, "entry.Origin = write.Origin", ""},
 	"list an older salvaged record":          {mergeDecisionSource, ", offered.isAtOrBefore(storedOrigin):", ":"},
-	"ignore removals after the fork":         {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case true:"},
+	"ignore removals after the fork":         {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case removedSeqNo <= commonSeqNo || true:"},
 	"store a record that the shard removed":  {mergeDecisionSource, "case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:", "case false:"},
 	"store what a merged copy has purged":    {mergeDecisionSource, " && isOutdatedByMergedCopy(offered, target):", " && false:"},
 	"report no purge of a continued history": {"recordmerge/purges.go", "commonSeqNo >= protocol.FirstWriteSeqNo ||", "false ||"},
@@ -42,6 +42,7 @@ func TestMergeMutationsAreDetected(t *testing.T) {
 			if os.Getenv(enablingVariable) == "" {
 				t.Skipf("the patch applies; set %s=1 to build and run it", enablingVariable)
 			}
+			t.Parallel()
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "../../internal/core/recordmerge", "-run", "^TestModel").CombinedOutput()
 			violation := mergeViolationPattern.Find(output)
 			if err == nil || violation == nil {

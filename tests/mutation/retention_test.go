@@ -38,7 +38,7 @@ var retentionMutations = []mutation{
 	{name: "let a time mark span two partitions", patches: []patch{
 		{timelineSource, " || log.HasBoundaryBetween(t.marks[count-1].LastSeqNo, entry.SeqNo)", ""},
 	}},
-	{name: "age tombstones by a jump of the primary's clock", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
+	{name: "age tombstones by a jump of the primary's clock", scenario: "tombstone_survives_clock_jump", patches: []patch{
 		{"replication/tombstones.go", "step <= maxTickStep", "true"},
 	}},
 }
