@@ -54,8 +54,7 @@ A copy of 10 GB and 200,000 seeds have not been run.
 
 ## Limits
 
-- Only members that leave while `log_start` is set become base copies. Of two nodes that fail together, the first may have been removed before that. It could safely be a candidate too.
-- A log copy on a disk that becomes full is not replaced. Its shard refuses writes until the rebuild ends.
-- A primary's log is kept from `log_start` on only while its disk has space, and not between a restart and its registration. Without it, the shard waits for the rebuild if its log copy fails.
-- `accept-data-loss` does not fetch from a log copy. It keeps that copy for `salvage`.
+[A test by someone else](test-of-log-copies.md) removed four earlier limits, and lists others.
+
+- A primary's log is kept from `log_start` on only while its disk has space. Without it, the shard waits for the rebuild if its log copy fails.
 - A log copy's node copies its entries forward whenever the log is trimmed, and keeps the whole log once they are more than half of it.

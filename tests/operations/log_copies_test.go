@@ -85,6 +85,7 @@ func (f *logCopyFixture) requireLogCopyNode() *devcluster.Process {
 
 func (f *logCopyFixture) requireAllDocuments() {
 	f.t.Helper()
+	f.RequireNoError(f.WaitUntilReady(f.t.Context())) // A node refuses requests until it has registered.
 	for number := range f.documentCount {
 		if body := f.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/scans/_source/%d", number), ""); gjson.GetBytes(body, "number").Int() != int64(number) {
 			f.t.Fatalf("document %d has number=%s", number, gjson.GetBytes(body, "number"))
@@ -146,6 +147,7 @@ func TestLogCopyIsReportedRestartedAndReplaced(t *testing.T) {
 	// No node is left for another log copy, so this one must return with its entries.
 	second.Kill()
 	f.RequireNoError(second.Start())
+	f.RequireNoError(f.WaitUntilReady(t.Context()))
 	f.writeDocuments(10, 10)
 	testcluster.WaitUntil(t, func(context.Context) error {
 		if body := f.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/status", ""); gjson.GetBytes(body, "shards.with_log_copies").Int() != 1 {
@@ -195,6 +197,7 @@ func TestAcceptDataLossContinuesFromARestartedLogCopy(t *testing.T) {
 	f.survivor.Kill()
 	logCopyNode.Kill()
 	f.RequireNoError(devcluster.StartAll(logCopyNode, baseNode))
+	f.RequireNoError(f.WaitUntilReady(t.Context()))
 	f.waitForStatusText("--shard 0 --node " + baseNode.Name)
 	f.waitForStatusText(logCopyNode.Name + " restarted")
 	f.RequireStatus(http.StatusOK, http.MethodPost, "/_syncset/shards/scans/0/promote?accept_data_loss=true&node="+baseNode.Name, "")
@@ -209,6 +212,7 @@ func TestLogCopyIsReplacedAfterARestartOfThePrimary(t *testing.T) {
 	logCopyNode := f.requireLogCopyNode()
 	f.RequireNoError(f.survivor.Stop())
 	f.RequireNoError(f.survivor.Start())
+	f.RequireNoError(f.WaitUntilReady(t.Context()))
 	f.writeDocuments(1, 10)
 	logCopyNode.Kill()
 	f.writeDocuments(1, 10)
