@@ -16,13 +16,16 @@ The real processes shared eight cores of an overloaded machine, so their latenci
 The shared backoff was also run under backpressure, with three senders and a budget of 256 MiB, twice each and alternately. Uploads that succeeded whole rose from 77 and 121 to 142 and 133.
 Writes of 8 MB got 429 more often: 4 of 58 against 1 of 47.
 
+The shorter reversal of the order kept the goodput of 1,500 clients with a timeout of 400 ms: 6,649 and 13,824 batches before, and 6,602 and 12,892 after, in alternating runs.
+The p99 of ten other clients with a long timeout fell from 3.5 and 3.7 s to 1.1 and 1.2 s.
+
 A node of 0.4.0 does not report its merges, so they can still move its copies during an upgrade.
 
 ## What held
 
 - **Scheduler.** Documents of 16 MB beside small ones; two indices of 1,024 shards with four classes at once; a burst after an idle period; an index deleted under load; a killed node, and a pause of 3 s of the receiving node; a paused primary with and without a controller; a hot shard with 4,000 connections.
   Each backlog drained, and no process crashed. About 5,500 keys were read back: none had a write that got 429 or 503, and the updates of one `_bulk` for one key had consecutive versions. With a budget of 1 GiB, the largest resident size was 865 MiB.
-- **Placement.** One and two racks; four copies in three racks; a restore, a drain and `remove-node` during a zone's outage; a node that changes its rack; a leader change after `undrain`; nodes of 0.4.0 beside new ones; two restores and a force merge with one disk of a fifth of the others' size.
+- **Placement.** One and two racks; four copies in three racks; a restore, a drain and `remove-node` during a zone's outage; a node that changes its rack; a rack that is retired while its replacement is down; a leader change after `undrain`; nodes of 0.4.0 beside new ones; two restores and a force merge with one disk of a fifth of the others' size.
   The leader's model ran 3,000 random sequences of rack losses, restarts, drains, removals and leader changes, with one to four racks and replicas. One showed that the first fix
   still let a shard with four copies lose a rack (`TestDrainDuringARackLossKeepsBothRacksOfAShardWithFourCopies`). With that fixed, no drop cost a rack, each shard got the replacement that it needed, and all ended green.
 
@@ -32,6 +35,8 @@ Neither randomized test is in the repository.
 ## Limits that remain
 
 - An upload for one shard sends one batch at a time, and each takes about `--max-queue-delay` under overload. 10,000 updates took 0.3 s alone and 6.5 s beside saturating batches, so a larger one needs a longer `timeout`.
+- 790 clients of all classes that disconnected after 60 to 200 ms got almost no answers, which is [a known issue](bug-short-timeouts-collapse-goodput.md). Service was normal 2 s after they stopped.
+  In one such run, six requests of clients with a long timeout failed in the transport. Their errors were not recorded, and five further runs had none.
 - Large requests share one queue. Writes of 100 KB waited 1.1 s behind six clients that sent 16 MB each.
 - While a rack is lost, copies are not balanced. After a restart of 2 s, the replacements of small shards joined before the node returned, which left it 6 copies and the other node of its rack 30, until the third rack returned.
 
