@@ -47,14 +47,18 @@ func TestPartitionsCloseAsTheShardGrows(t *testing.T) {
 	for _, test := range []struct {
 		documentCount, keyCount                  int
 		minClosedCount, maxClosedCount, maxShare int
+		retention                                time.Duration
 	}{
-		{700, 700, 26, maxClosedPartitionCount - 1, 13},
-		{5000, 5000, maxClosedPartitionCount, maxClosedPartitionCount, 100},
-		{1000, 3 * minDocumentCount, 3, 3, 100},
-		{1000, minDocumentCount - 1, 0, 0, 100},
+		{1000, 1000, 20, 30, 13, time.Hour},
+		{700, 700, 26, maxClosedPartitionCount - 1, 13, 0},
+		{1000, 1000, maxClosedPartitionCount, maxClosedPartitionCount, 25, 0},
+		{5000, 5000, maxClosedPartitionCount, maxClosedPartitionCount, 100, 0},
+		{1000, 3 * minDocumentCount, 3, 3, 100, 0},
+		{1000, minDocumentCount - 1, 0, 0, 100, 0},
 	} {
 		f := newHostFixture()
 		f.options.MinPartitionSize = minDocumentCount * 1000
+		f.copies[1].primary.retention.index = &protocol.Index{Settings: &protocol.IndexSettings{RetentionNs: int64(test.retention)}}
 		f.writeDocuments(test.documentCount, test.keyCount)
 		summary := f.copies[1].primary.retention.logged
 		closedCount, openShare := len(summary.Closed), int(100*summary.Open.DocumentCount/summary.DocumentCount)
