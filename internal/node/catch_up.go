@@ -57,13 +57,17 @@ func (s *storage) StartSnapshot(job *replication.SnapshotJob) {
 	})
 }
 
-// handleAppliedState ends the pins of the changed shards' in-sync copies, which have every flushed entry.
+// handleAppliedState ends the pins of the changed shards' in-sync copies, which have every flushed entry,
+// and those of their unlisted copies, which receive nothing more.
 func (s *storage) handleAppliedState(state *cluster.State, changed []protocol.ShardID) {
 	for _, id := range changed {
-		for _, member := range state.GetShard(id).GetInSync() {
+		shard := state.GetShard(id)
+		isUnlisted := func(readerID uint64) bool { return readerID != getLogStartReaderID(id) && shard.FindCopy(readerID) == nil }
+		for _, member := range shard.GetInSync() {
 			s.log.Unpin(member.Id)
+			s.log.UnpinReaders(member.Id, isUnlisted)
 		}
-		s.pinLogStart(id, state.GetShard(id))
+		s.pinLogStart(id, shard)
 	}
 }
 

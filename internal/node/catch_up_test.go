@@ -96,6 +96,16 @@ func TestSnapshotIsObsoleteOnceItsTargetIsUnlistedOrItsTermIsOver(t *testing.T) 
 }
 
 func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
+	requireErasureOnlyAfter(t, &protocol.Shard{Id: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1}, {Id: 2, NodeId: 2}}})
+}
+
+// A returning copy that the log cannot bring up to date is replaced under a new id.
+func TestLogErasureWaitsOnlyUntilTheFollowerIsReplaced(t *testing.T) {
+	requireErasureOnlyAfter(t, &protocol.Shard{Id: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1}}, Recovering: []*protocol.Copy{{Id: 3, NodeId: 2}}})
+}
+
+// requireErasureOnlyAfter requires that the pin of the recovering copy 2 delays an erasure until the shard changes to next.
+func requireErasureOnlyAfter(t *testing.T, next *protocol.Shard) {
 	synctest.Test(t, func(t *testing.T) {
 		log := openTestLog(t, 1<<20)
 		s := newTestStorage(t, log)
@@ -108,13 +118,12 @@ func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
 		log.Sync(1)
 		log.MarkFlushed(map[protocol.CopyID]uint64{1: 1})
 		synctest.Wait()
-		follower := []*protocol.Copy{{Id: 2, NodeId: 2}}
-		for _, shard := range []*protocol.Shard{{Id: 1, Recovering: follower}, {Id: 1, InSync: follower}} {
+		for _, shard := range []*protocol.Shard{{Id: 1, InSync: next.InSync[:1], Recovering: []*protocol.Copy{{Id: 2, NodeId: 2}}}, next} {
 			s.handleAppliedState(cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}}), []protocol.ShardID{1, 9})
 			ctx, cancel := context.WithTimeout(t.Context(), catchUpPinDuration/3)
 			_, err = s.answerStorageQuery(ctx, nodeQuery{ErasesLog: true})
 			cancel()
-			if isErased := err == nil; isErased != (shard.InSync != nil) {
+			if isErased := err == nil; isErased != (shard == next) {
 				t.Errorf("isErased=%t with shard %v", isErased, shard)
 			}
 		}

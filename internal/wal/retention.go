@@ -57,6 +57,13 @@ func (l *Log) Unpin(readerID uint64) {
 	delete(l.pins, readerID)
 }
 
+// UnpinReaders ends the pins of the copy's entries for whose reader isFinished returns true. isFinished must not call the log.
+func (l *Log) UnpinReaders(copyID protocol.CopyID, isFinished func(readerID uint64) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.pins, func(readerID uint64, current pin) bool { return current.copyID == copyID && isFinished(readerID) })
+}
+
 // LimitGrowth lets the log grow by size bytes or, if size is negative, makes it trim that much whatever
 // the retention and the pins. It returns the size of the closed segments, which trimming could release.
 func (l *Log) LimitGrowth(size int64) (trimmableSize int64) {
