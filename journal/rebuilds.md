@@ -26,7 +26,7 @@ We feared that the paced deletion of the outdated copy would truncate the shared
 
 The target reads each linked table to check its hash. A bad one fails that attempt, and the copy then links nothing more, since it would otherwise link the same file on each attempt. A damaged copy is not linked at all.
 
-With real processes, a node that missed 9% of a copy of 17.8 MB received 2.03 MB, or 11%. Partitions were 1 MiB. Nothing larger has been measured.
+With real processes, a node that missed 9% of a copy of 17.8 MB received 2.03 MB, or 11%. Partitions were 1 MiB. [A later test](test-of-rebuilds.md) measured copies of 300 MB, also with overwrites.
 
 Limits, from reading the code:
 
