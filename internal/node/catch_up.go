@@ -62,7 +62,9 @@ func (s *storage) StartSnapshot(job *replication.SnapshotJob) {
 func (s *storage) handleAppliedState(state *cluster.State, changed []protocol.ShardID) {
 	for _, id := range changed {
 		shard := state.GetShard(id)
-		isUnlisted := func(readerID uint64) bool { return readerID != getLogStartReaderID(id) && shard.FindCopy(readerID) == nil }
+		isUnlisted := func(readerID uint64) bool {
+			return readerID != getLogStartReaderID(id) && shard.FindCopy(readerID) == nil
+		}
 		for _, member := range shard.GetInSync() {
 			s.log.Unpin(member.Id)
 			s.log.UnpinReaders(member.Id, isUnlisted)
