@@ -1,0 +1,47 @@
+# Seeds of cluster version 5
+
+The term lineage, the controllers' floor, time marks, log copies, disk stamps, the quarantine with one round, the scheduler and the new placement
+landed within an hour. Each had passed a few thousand seeds of the simulator by itself. This model-run check ran seeds 1 to 200,000 on their combination.
+
+## Runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `c67c159a` | 1 to 200,000 | 37356, 47592, 108336, 114884, 160149 |
+| `1453d21f` | 1 to 200,000 | None |
+
+Seed 27544 had failed at `f7700e53` with "operation 200 is acknowledged at 3:56, but committed at 0:0". It still fails there, and passes there with
+only the change of `2bdafdd1`, which keeps the request ids of diverged histories apart through a second recovery.
+
+## Bugs in the product
+
+**A cluster recovery set and cleared old-disk marks by accident (108336).** A mark is a range of incarnations, and `recover-cluster` gives its members the placeholder incarnation 1.
+So the mark of a recovered member depended on whether one of its node's ranges contained 1.
+
+- In the seed, the saved state had the mark of a copy that had since caught up. The copy reported the primary's position, and stayed marked. One more old disk then blocked the shard.
+- Reading the code showed the opposite case, which no seed had reached. After the return of a displaced directory, a range begins above 1, so the recovery cleared the mark of a copy that was behind.
+  With `min_in_sync_copies` 3, two such copies could justify the promotion of a log that lacks acknowledged writes.
+
+Now a marked member that is behind is a witness only for a candidate that reaches the recovered primary's position. A member that has the whole log, or had no mark, gets its node's saved incarnation, which no range contains.
+Clearing all marks in a recovery would have been simpler, but it has the second defect.
+
+**An acceptance of data loss could mark an intact disk (47592).** `accept-data-loss` verified a sole member under an incarnation that its node had not saved yet. At its next registration the directory counted as old,
+and that marks all of the node's members, also those of other indices without replicas. The simulator had an exemption for this case.
+
+Unless a recorded stamp proves that the node has saved its incarnation, the member now stays verified under the saved one, as after `recover-cluster`. An ordinary promotion follows at once.
+The leader could instead have refused the command, but it would then fail whenever it closely follows a node's start. Before `finalize-upgrade` the command must behave as in release 0.4.0, so the exemption remains for those seeds.
+A node that is already marked, and stops before it has saved its new incarnation, also needs the command again.
+
+## Errors in the simulator
+
+| Seed | Error | Correction |
+|---|---|---|
+| 37356 | A log copy's reference log came from the primary's fsynced entries. A copy that `accept-data-loss` promotes can know of committed entries that it has not fsynced, so the reference was empty, and salvage seemed to omit a write | The reference includes the unsynced entries. A new check requires every proposed `log_start` to be in the primary's log |
+| 114884 | In a fork without stamps, two images predated their nodes' members, so the shard continued from an empty log. A third image had committed entries, and rightly raised an alarm, but the checker counted it as part of the new history | In that kind of fork only, a copy whose committed entries the new log lacks belongs to the earlier history |
+| 160149 | The checker required a recovery to name a log copy for a write from before its `log_start`, which that copy never had | Already corrected by `9d7dcbda` |
+
+`TestFixedBugsStayFixed` replays the five seeds, and `internal/core/cluster/old_disks_test.go` has a test for each of the three cases in the product.
+
+## What the seeds do not show
+
+Each kind of failure occurred once in 200,000 seeds, and the unsafe case of the marks never did. So other kinds of that frequency probably remain.
