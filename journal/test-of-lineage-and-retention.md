@@ -43,7 +43,7 @@ The clocks of real processes jumped only by pauses, because the machine's wall c
 - Before `finalize-upgrade`, an import through a primary of 0.4.0 stores missing keys, and so brought back expired documents.
 - At version 4, a recovery without a node still lets that node delete its unlisted copy, because no discard is recorded there.
 - A listed copy that has diverged keeps its shard at two copies until the operator discards it, even beside a spare node.
-- If `accept-data-loss` makes a node the sole member, and that node crashes before it has saved its incarnation, it is taken for an old disk. The operator repeats the command.
+- If `accept-data-loss` makes a node the sole member, and that node crashes before it has saved its incarnation, it is taken for an old disk. The operator repeats the command. [A later change](seeds-of-version-5.md) removed that case from cluster version 5.
 
 ## Second reading of the changed tests
 
