@@ -28,7 +28,7 @@ The documents had 8 KB of random text, and `--min-partition-size` was 8 MiB. The
 
 ## What held
 
-These copies had 25 to 60 MB.
+These copies had 25 to 80 MB.
 
 - **Corruption.** Staged and linked tables were overwritten, truncated, extended and deleted, also in a loop with 18 kills of the target or the primary within 40 ms of the first staged file.
   Each bad table costs one attempt. A corrupted file that two copies shared, and a sender with corrupted tables, were reported as damaged and rebuilt.
@@ -39,7 +39,9 @@ These copies had 25 to 60 MB.
 - **Full disks.** A disk that filled during the transfer lost its staged tables, and the rebuild finished once there was space. With too little room for two copies, 1.8 times the copy was sent.
 - **Releases.** Rebuilds between 0.4.0 and this release worked in both directions, also with a change of the binary while tables were staged. So did restores with two corrupted staged tables.
 
-Power loss, slow disks, and an expiry that provably split a partition during the transfer were not tested.
+A retention that was shortened from 1 h to 25 s expired a quarter of the documents during a transfer, in steps smaller than a partition, while the target was killed five times. The copies matched.
+
+Power loss and slow disks were not tested.
 
 ## The early election
 
