@@ -9,6 +9,7 @@ landed within an hour. Each had passed a few thousand seeds of the simulator by 
 |---|---|---|
 | `c67c159a` | 1 to 200,000 | 37356, 47592, 108336, 114884, 160149 |
 | `1453d21f` | 1 to 200,000 | None |
+| `2ee0cc8c`, after further changes to log copies, drains and the scheduler | 1 to 200,000 | None |
 
 Seed 27544 had failed at `f7700e53` with "operation 200 is acknowledged at 3:56, but committed at 0:0". It still fails there, and passes there with
 only the change of `2bdafdd1`, which keeps the request ids of diverged histories apart through a second recovery.
