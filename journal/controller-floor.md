@@ -43,3 +43,8 @@ It also catches a comparison of terms alone, and a floor that an older report lo
 
 **A gap in the simulator.** About one in 1,000 seeds with this fault did not converge. Several old disks can forget a generation, so a late message can make a controller recover a second time.
 The server polls for that, but the simulator had stopped its ticks after the first recovery. It now resumes them.
+
+## A test that depended on the floor by chance
+
+`TestUnsavedTermOfAnotherHistoryIsDetected` failed once on a busy machine. Its first history had needed a second election, and the node that was meant to have saved nothing of that history had saved its floor.
+That floor then stopped the forked leader, as designed. With a forced second election the test failed in the same way, and it passed once the node's hung writes also covered the floor's file. Its assertions are unchanged.

@@ -101,7 +101,7 @@ Each row changes one thing in "Both", which had 2.48, 2.26 and 2.26 ms in the se
 The wrong guess was that hand-offs between goroutines dominate. Removing most of them saved 10 µs per pass. More threads trade 10% more CPU time for 7% less latency, so the default stays.
 The batch interval is already off at this rate. The timer slack's cost suggests that the runtime's monitor thread, which the log's blocking calls keep awake, uses much CPU time. Asynchronous log writes would avoid that, and were not tried.
 
-The code of the first four rows is in the commits `6317029` and `1ccb3dc`, which are in the history but not in the tree.
+The code of the first four rows is in the commit `89f9cf6`, which is in the history but not in the tree.
 
 ## With the quarantine, log copies and the new scheduler
 

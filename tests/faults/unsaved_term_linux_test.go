@@ -28,7 +28,8 @@ func TestUnsavedTermOfAnotherHistoryIsDetected(t *testing.T) {
 	devcluster.KillAll(controller, primary, forked[0], forked[1])
 	f.RequireNoError(os.CopyFS(image, os.DirFS(controller.DataDirectory)))
 	injection := f.disks.Inject(unsaved, diskfault.Fault{Effect: diskfault.Hang, IsAffected: func(operation diskfault.Operation) bool {
-		return strings.Contains(operation.Path, "cluster-state")
+		// A saved floor of the first history could be higher than the second one's log, and would then stop its elections.
+		return strings.Contains(operation.Path, "cluster-state") || strings.Contains(operation.Path, "controller-voters")
 	}})
 	f.RequireNoError(controller.Start())
 	f.waitForResponse(lost, http.MethodPut, "/scans/_doc/original?timeout=1s", "{}", `"result"`)
