@@ -4,7 +4,7 @@ This is a model-run test of [log copies](log-copies.md), by a tester who did not
 
 ## Finds
 
-All six are fixed. Each test failed without its fix, and the existing tests show the same steps without the trigger.
+[One is open](bug-cut-off-survivor-keeps-its-role.md). The six below are fixed. Each test failed without its fix, and the existing tests show the same steps without the trigger.
 
 | Trigger | Effect | Fix | Test |
 |---|---|---|---|
@@ -30,6 +30,7 @@ The pin of a dropped copy no longer holds the log, because a node that misses th
 | `drain`, `remove-node`, `verify`, no replicas, a raised minimum, deletion of the index | No write was refused. The removal of a node with a base copy or a log copy was refused |
 | A zone's outage, in `TestLostZoneIsNotRebuiltUntilItsNodesAreRemoved` | Passed |
 | A recorded history of 71,419 requests, with feeds, groups and retries. Eleven rounds killed two nodes, and then killed, isolated or stalled the survivor, cut it off in one direction, or killed the log copy | No violation, and no round was red for more than 1.5 s after a fault |
+| A second history of 58,229 requests. Nine rounds paused or cut off the survivor or the log copy | No violation. Two rounds stayed red, which is the open find |
 | 40,000 seeds of the simulator, half of them with all six fixes | Passed |
 
 An earlier history run is void: the tester had added documents outside the recorder, and the checker reported thousands of violations, whose printed examples concern those. Its shard was not rebuilt within 120 s, which led to the fifth find.
