@@ -3,6 +3,7 @@ package wal
 import (
 	"math/rand/v2"
 	"slices"
+	"syncset/internal/exp"
 	"time"
 
 	"syncset/internal/resources"
@@ -45,7 +46,7 @@ func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	pauseZeroing := func() {
 		if l.canPauseZeroing() {
 			releaseThread()
-			time.Sleep(zeroingPause)
+			time.Sleep(zeroingPause / time.Duration(exp.Chunk))
 			releaseThread = resources.ReserveThread()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"math"
+	"syncset/internal/exp"
 
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
@@ -62,7 +63,8 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		return nil, nil, fmt.Errorf("open log in %s: %w", options.Directory, err)
 	}
 	log.isRunning = true
-	log.lazyMarker.isEnabled.Store(options.HasLazyMarker)
+	log.lazyMarker.isEnabled.Store(exp.TwoSyncs == 0)
+	exp.Start()
 	go log.runWriter()
 	go log.runMarkerWriter()
 	go log.runMaintenance()

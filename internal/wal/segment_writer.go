@@ -2,6 +2,9 @@ package wal
 
 import (
 	"errors"
+	"golang.org/x/sys/unix"
+	"syncset/internal/exp"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,6 +77,7 @@ func (w *segmentWriter) growFile(capacity int, pause func()) error {
 }
 
 func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func()) error {
+	maxWriteSize := maxWriteSize / exp.Chunk
 	buffer := newAlignedBuffer(min(maxWriteSize, endOffset-startOffset))
 	for offset := startOffset; offset < endOffset; offset += maxWriteSize {
 		if pause != nil && offset > startOffset {
@@ -90,6 +94,7 @@ func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func()) er
 
 // appendDurably writes a batch header, sealed records and padding after the segment's records, and syncs the file.
 func (w *segmentWriter) appendDurably(records []byte) error {
+	t := time.Now()
 	w.padding = appendPadding(w.padding[:0], w.segment.generation, w.size+batchHeaderSize+len(records), w.size)
 	w.batchHeader = appendBatchHeader(w.batchHeader[:0], w.segment.generation, w.size, batchHeaderSize+len(records)+len(w.padding))
 	for header, padding := w.batchHeader, w.padding; len(records)+len(padding) > 0; header = nil {
@@ -100,10 +105,21 @@ func (w *segmentWriter) appendDurably(records []byte) error {
 		body := w.buffer[copy(w.buffer, header):size]
 		count := copy(body, records)
 		records, padding = records[count:], padding[copy(body[count:], padding):]
-		if _, err := w.file.WriteAt(w.buffer[:size], int64(w.size)); err != nil {
+		if exp.Dsync == 1 {
+			_, err := unix.Pwritev2(int(w.file.Fd()), [][]byte{w.buffer[:size]}, int64(w.size), unix.RWF_DSYNC)
+			if err != nil {
+				return err
+			}
+		} else if _, err := w.file.WriteAt(w.buffer[:size], int64(w.size)); err != nil {
 			return err
 		}
 		w.size += size
+	}
+	exp.Observe(exp.Pwrite, time.Since(t))
+	t = time.Now()
+	defer func() { exp.Observe(exp.Fsync, time.Since(t)) }()
+	if exp.Dsync == 1 {
+		return nil
 	}
 	return w.file.SyncData()
 }

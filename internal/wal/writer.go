@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"syncset/internal/exp"
 	"time"
 
 	"syncset/internal/channels"
@@ -26,6 +27,9 @@ func (l *Log) runWriter() {
 		records, l.pending, l.fullBuffers, l.fullSize = l.pending, records[:0], nil, 0
 		l.writingRequestTime, l.requestTime = l.requestTime, time.Time{}
 		l.lazyMarker.isSuspended = l.markedRecordNumber > l.syncedRecordCount
+		if !l.writingRequestTime.IsZero() {
+			exp.Observe(exp.LogWait, time.Since(l.writingRequestTime))
+		}
 		if batchSize > 0 {
 			l.recentBatchSizes = [...]int{batchSize, l.recentBatchSizes[0], l.recentBatchSizes[1]}
 		}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"syncset/internal/core/protocol"
+	"syncset/internal/exp"
 )
 
 // This file has the second round of cluster version 4. Once no cluster can be at that version, delete it with its callers,
@@ -53,7 +54,7 @@ func (c *shardCopy) logCommitRecord(seqNo uint64) {
 // which defersApplying must prevent. It also excludes a shard without replicas, which no other copy can continue. There,
 // a stop between the rounds would flush the write, and no copy would have its request id for the retry.
 func (p *primary) needsCommitRecords() bool {
-	return !p.config.IsRestoring && (p.config.TargetCopyCount > 1 || len(p.followers) > 0)
+	return exp.TwoRounds == 1 && !p.config.IsRestoring && (p.config.TargetCopyCount > 1 || len(p.followers) > 0)
 }
 
 // advanceRecordedCheckpoint logs the primary's own commit record, and raises recordedCheckpoint to what
