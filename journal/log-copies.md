@@ -58,3 +58,8 @@ A copy of 10 GB and 200,000 seeds have not been run.
 
 - A primary's log is kept from `log_start` on only while its disk has space. Without it, the shard waits for the rebuild if its log copy fails.
 - A log copy's node copies its entries forward whenever the log is trimmed, and keeps the whole log once they are more than half of it.
+
+## A mutation that stopped failing
+
+Once rebuilt copies were sealed as candidates, the scenario for "add a base copy and then promote it" passed with that mutation. The old primary learned of the seal from the rebuild on the log copy's node, and stopped writing.
+The scenario now cuts the primary off from that node before the seal. Its expected output is unchanged, and the mutation again violates P1.

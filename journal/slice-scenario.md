@@ -37,3 +37,20 @@ One run on an idle machine with 32 cores, with the scenario of `0e93230`. It too
 The servers used 9.6 cores, for 4,548 operations per CPU-second. The returned zone was in sync after 174 s. A node's resident size peaked at 1,399 MiB, with a budget of 1 GiB.
 
 **Wrong guess:** that a backup which starts with the load would still run at the zone's loss. It took 42 s. It now starts 9 s before the loss, and is deleted when it ends, because that run had only 9 of 79 GB left.
+
+## The second run, with one round, one sync and the fair scheduler
+
+One run of `b955ee0` on such a machine, with 10.83 GB per node. The backup now starts 9 s before the loss, and took 63 s, so the phases do not match those above. Nothing was lost or wrong, and every request completed.
+
+| p99, ms | Healthy | Zone down | After its return | Whole run; that of 0.4.0 |
+|---|---|---|---|---|
+| Singles | 494 | 6,849 | 12,386 | **11,207**; 5,669 |
+| Groups | 457 | 5,734 | 11,665 | **10,420**; 4,850 |
+| Batches | 1,401 | 1,589 | 2,523 | **1,999**; 65,012 |
+| Reads | 119 | 145 | 112 | **126**; 58 |
+| Cold reads | 147 | 193 | 207 | **190**; 123 |
+
+Every class misses the target of 50 ms. It carried 43,100 writes/s instead of 32,200, and all but the batches waited longer. The returned zone was in sync after 95 s. A node's resident size peaked at 1,447 MiB, with a budget of 1 GiB.
+
+Of every ninth second, 23 of 34 had a p99 of 22 to 140 ms. The others, of 0.7 to 11 s, fell in two periods: the backup, from second 86 to 140, and from second 257 to the end, while the returned node caught up.
+Writes then dropped to as few as 15,600/s, and the generator's send delay made up most of the latency. The shared disk is the first suspect, because refilled log segments double the log's bytes. It was not measured.
