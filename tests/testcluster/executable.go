@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"strings"
 	"sync"
 	"testing"
 
@@ -15,10 +15,14 @@ import (
 	"syncset/internal/testutil"
 )
 
-func getRepositoryRoot() string {
-	_, sourcePath, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(sourcePath), "..", "..")
-}
+// getRepositoryRoot asks the go command, because a build with -trimpath has no source paths.
+var getRepositoryRoot = sync.OnceValue(func() string {
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "syncset").Output()
+	if err != nil {
+		panic(fmt.Errorf("find the directory of module syncset: %w", err))
+	}
+	return strings.TrimSpace(string(output))
+})
 
 // getSharedDirectory returns the directory for the binary and the locks that all test processes of
 // this checkout share.
