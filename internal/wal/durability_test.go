@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -58,8 +57,9 @@ func TestNoWriteTouchesBlockOfSyncedEntry(t *testing.T) {
 	checkWrite := func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, segmentSuffix) {
 			data, start := getFileData(t, fileSystem, operation.Path), int(operation.Offset)&^(blockSize-1)
-			if start < len(data) && bytes.Contains(data[start:min(start+blockSize, len(data))], []byte("<1/")) {
-				t.Errorf("write at offset %d of %s touches a block with a synced entry", operation.Offset, operation.Path)
+			// Filler is random, so a search for an entry's text could match it.
+			if start < len(data) && len(TrimUnusedSpace(data[start:min(start+blockSize, len(data))])) > 0 {
+				t.Errorf("write at offset %d of %s touches a block that has more than filler", operation.Offset, operation.Path)
 			}
 		}
 		return nil
