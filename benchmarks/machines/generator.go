@@ -17,27 +17,25 @@ import (
 )
 
 const (
-	requestsPerWrite                       = 1.2
 	calibrationWarmUp, calibrationDuration = 5 * time.Second, 5 * time.Second
-	fillDocumentSize, fillBulkSize         = 2000, 500
-	// The fill's first part, which will expire, is at most half of it. fillGap separates it from the second part,
-	// and the operator extends the retention when the middle of that gap has reached it.
-	expiringFillDuration, fillGap, retainedFillTimeout = 25 * time.Second, 4 * time.Second, 90 * time.Second
-	readBackTimeout                                    = 150 * time.Second
-	loadThreadCount                                    = 3
+	fillTimeout, readBackTimeout           = 200 * time.Second, 240 * time.Second
+	fillConnectionCount                    = 32
+	loadThreadCount                        = 4
 )
 
-// keySpace is the documents of one step of one generator. They either all stay, or may all expire.
+// keySpace is documents of one generator. The findings of its read-back go to result, the first of its runs, which is in fileName.
 type keySpace struct {
-	name      string
 	generator *bench.Generator
 	result    *bench.Result
+	fileName  string
 }
 
 type loadGenerator struct {
 	*machine
 	driver    *bench.HTTPDriver
-	keySpaces []keySpace
+	keySpaces map[bench.KeySpace]*keySpace
+	// calibrationP90 is that of all classes.
+	calibrationP90 time.Duration
 }
 
 func (m *machine) runGenerator(ctx context.Context) error {
@@ -45,7 +43,7 @@ func (m *machine) runGenerator(ctx context.Context) error {
 	if m.searchRates != nil {
 		return m.runTrials(ctx)
 	}
-	g := &loadGenerator{machine: m}
+	g := &loadGenerator{machine: m, keySpaces: map[bench.KeySpace]*keySpace{}}
 	for _, step := range []struct {
 		name    string
 		runStep func(context.Context, announcement) error
@@ -57,8 +55,8 @@ func (m *machine) runGenerator(ctx context.Context) error {
 			return g.readKeySpaces(ctx)
 		}
 		end := announcement{Latency: failedGeneratorLatency}
-		if logFailure(step.name, step.runStep(ctx, start)) == nil && len(g.keySpaces) > 0 {
-			end.Latency = g.keySpaces[0].result.Sum(bench.AllSeries...).GetPercentile(90)
+		if logFailure(step.name, step.runStep(ctx, start)) == nil {
+			end.Latency = g.calibrationP90
 		}
 		if err := m.publishAnnouncement(ctx, fmt.Sprint(step.name, "-", m.index), end); err != nil {
 			return err
@@ -67,34 +65,55 @@ func (m *machine) runGenerator(ctx context.Context) error {
 	return nil
 }
 
-// executeLoad runs load on a new key space. It stops early when stopContext ends.
-func (g *loadGenerator) executeLoad(ctx, stopContext context.Context, name string, load bench.Load) error {
-	workload, err := bench.GetWorkload("peak")
-	if err != nil {
-		return err
-	}
-	if load.Rate > 0 {
-		runtime.GOMAXPROCS(loadThreadCount)
-		defer runtime.SetDefaultGOMAXPROCS()
-	} else {
-		workload.Mix, workload.DocumentSize, workload.BulkSize, workload.Skew = bench.Mix{bench.OperationBulk: 1}, fillDocumentSize, fillBulkSize, 0
-	}
+func (g *loadGenerator) addKeySpace(ctx context.Context, name bench.KeySpace, workload bench.Workload) error {
 	generator, err := bench.NewGenerator(ctx, g.driver, workload, 0)
-	if err != nil {
-		return err
+	if err == nil {
+		g.keySpaces[name] = &keySpace{generator: generator}
 	}
-	run, err := generator.Start(ctx, load)
-	if err != nil {
-		return err
-	}
-	defer context.AfterFunc(stopContext, func() { run.Stop() })()
-	g.keySpaces = append(g.keySpaces, keySpace{name, generator, run.Wait()})
-	slog.Info("load ended", "name", name, "summary", run.Wait().Summarize())
-	return run.Wait().WriteFile(filepath.Join(g.outputDirectory, name+".json.gz"))
+	return err
 }
 
-func (m *machine) getLoadShare(writeRate float64, generatorCount int, startTime time.Time, warmUp, duration time.Duration) bench.Load {
-	return bench.Load{Rate: requestsPerWrite * writeRate / float64(generatorCount), ConnectionCount: (m.connectionCount + generatorCount - 1) / generatorCount,
+func formatResultName(step, className string) string { return step + "." + className + ".json.gz" }
+
+func (g *loadGenerator) saveResult(space *keySpace, fileName string, result *bench.Result) error {
+	if space.result == nil {
+		space.result, space.fileName = result, fileName
+	}
+	slog.Info("load ended", "name", fileName, "summary", result.Summarize())
+	return result.WriteFile(filepath.Join(g.outputDirectory, fileName))
+}
+
+// executeTraffic divides total among the classes whose key space exists, and returns their merged results. It stops early when stopContext ends.
+func (g *loadGenerator) executeTraffic(ctx, stopContext context.Context, step string, total bench.Load) (*bench.Result, error) {
+	runtime.GOMAXPROCS(loadThreadCount)
+	defer runtime.SetDefaultGOMAXPROCS()
+	classes := slices.DeleteFunc(bench.ListTrafficClasses(), func(class bench.TrafficClass) bool { return g.keySpaces[class.KeySpace] == nil })
+	results := make([]*bench.Result, len(classes))
+	var runs errgroup.Group
+	for index, class := range classes {
+		runs.Go(func() error {
+			run, err := g.keySpaces[class.KeySpace].generator.Start(ctx, class.DivideLoad(total))
+			if err == nil {
+				defer context.AfterFunc(stopContext, func() { run.Stop() })()
+				results[index] = run.Wait()
+			}
+			return err
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		return nil, err
+	}
+	for index, class := range classes {
+		if err := g.saveResult(g.keySpaces[class.KeySpace], formatResultName(step, class.Name), results[index]); err != nil {
+			return nil, err
+		}
+	}
+	return bench.MergeRuns(results...)
+}
+
+// getLoadShare returns one generator's part of rate and of the connections.
+func (m *machine) getLoadShare(rate float64, generatorCount int, startTime time.Time, warmUp, duration time.Duration) bench.Load {
+	return bench.Load{Rate: rate / float64(generatorCount), ConnectionCount: (m.connectionCount + generatorCount - 1) / generatorCount,
 		IsConnectionPool: true, StartTime: startTime, WarmUp: warmUp, Duration: duration}
 }
 
@@ -108,24 +127,37 @@ func (g *loadGenerator) runCalibration(ctx context.Context, start announcement) 
 	if err != nil {
 		return err
 	}
-	return g.executeLoad(ctx, ctx, "calibration", g.getLoadShare(g.writeRate, g.generators.count-g.spareCount, start.StartTime, calibrationWarmUp, calibrationDuration))
+	load := g.getLoadShare(g.writeRate, g.generators.count-g.spareCount, start.StartTime, calibrationWarmUp, calibrationDuration)
+	for name, workload := range bench.BuildTrafficWorkloads(load.Rate) {
+		if err := g.addKeySpace(ctx, name, workload); err != nil {
+			return err
+		}
+	}
+	result, err := g.executeTraffic(ctx, ctx, "calibration", load)
+	if err == nil {
+		g.calibrationP90 = result.Sum(bench.AllSeries...).GetPercentile(90)
+	}
+	return err
 }
 
 func (g *loadGenerator) runFill(ctx context.Context, start announcement) error {
 	const copyCount = 3
-	requestCount := int64(g.fillGigabytes * 1e9 * float64(g.nodes.count) / copyCount / fillDocumentSize / fillBulkSize / float64(len(start.GeneratorIndices)))
-	if requestCount < 2 {
+	workload, requestCount := bench.BuildFillWorkload(uint64(g.fillGigabytes * 1e9 * float64(g.nodes.count) / copyCount / float64(len(start.GeneratorIndices))))
+	if requestCount == 0 {
 		return nil
 	}
-	gapTime := start.StartTime.Add(expiringFillDuration)
-	load := bench.Load{ConnectionCount: 32, Duration: max(time.Until(gapTime), time.Millisecond), RequestLimit: requestCount / 2}
-	load.RequestTimeout = 30 * time.Second
-	if err := g.executeLoad(ctx, ctx, "expiring-fill", load); err != nil {
+	if err := g.addKeySpace(ctx, bench.KeySpaceCold, workload); err != nil {
 		return err
 	}
-	timeutil.SleepFor(ctx, time.Until(gapTime.Add(fillGap)))
-	load.Duration, load.RequestLimit = retainedFillTimeout, requestCount-int64(g.keySpaces[len(g.keySpaces)-1].result.Sum(bench.AllSeries...).OperationCount/fillBulkSize)
-	return g.executeLoad(ctx, ctx, "retained-fill", load)
+	load := bench.Load{ConnectionCount: fillConnectionCount, StartTime: start.StartTime, Duration: fillTimeout, RequestLimit: requestCount}
+	load.RequestTimeout = 30 * time.Second
+	space := g.keySpaces[bench.KeySpaceCold]
+	result, err := space.generator.Execute(ctx, load)
+	logCompletion("fill", formatMachineName(g.index), start.StartTime)
+	if err != nil {
+		return err
+	}
+	return g.saveResult(space, formatResultName("fill", "batches"), result)
 }
 
 func (g *loadGenerator) runLoad(ctx context.Context, start announcement) error {
@@ -138,7 +170,7 @@ func (g *loadGenerator) runLoad(ctx context.Context, start announcement) error {
 		stopLoad()
 	}()
 	load := g.getLoadShare(g.writeRate, len(start.GeneratorIndices), start.StartTime, warmUpDuration, end.StartTime.Sub(start.Phases[0].StartTime))
-	if err := g.executeLoad(ctx, stopContext, "load", load); err != nil {
+	if _, err := g.executeTraffic(ctx, stopContext, "load", load); err != nil {
 		return err
 	}
 	return g.readKeySpaces(ctx)
@@ -147,23 +179,17 @@ func (g *loadGenerator) runLoad(ctx context.Context, start announcement) error {
 func (g *loadGenerator) readKeySpaces(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readBackTimeout)
 	defer cancel()
+	defer logCompletion("read-back", formatMachineName(g.index), time.Now())
 	var readers errgroup.Group
-	for _, space := range g.keySpaces {
-		readers.Go(func() error { return g.readKeySpace(ctx, space) })
+	for name, space := range g.keySpaces {
+		if space.result == nil {
+			continue
+		}
+		readers.Go(func() error {
+			_ = logFailure(string(name), space.generator.ReadBack(ctx, space.result))
+			slog.Info("read-back ended", "name", name, "document_count", space.result.ReadBackCount, "is_complete", space.result.IsReadBackComplete)
+			return space.result.WriteFile(filepath.Join(g.outputDirectory, space.fileName))
+		})
 	}
 	return readers.Wait()
-}
-
-// readKeySpace reads every document, or a sample if they have outlived the retention. A missing one then counts as expired.
-func (g *loadGenerator) readKeySpace(ctx context.Context, space keySpace) error {
-	if g.fillGigabytes > 0 && (space.name == "calibration" || space.name == "expiring-fill") {
-		lostCount := space.result.Violations.Lost
-		_ = logFailure(space.name, space.generator.ReadBackSample(ctx, space.result, 0.01))
-		slog.Info("expiry sampled", "name", space.name, "expired_count", space.result.Violations.Lost-lostCount)
-		space.result.Violations.Lost = lostCount
-	} else {
-		_ = logFailure(space.name, space.generator.ReadBack(ctx, space.result)) // The result says whether it is complete.
-	}
-	slog.Info("read-back ended", "name", space.name, "document_count", space.result.ReadBackCount)
-	return space.result.WriteFile(filepath.Join(g.outputDirectory, space.name+".json.gz"))
 }

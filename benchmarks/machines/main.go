@@ -52,7 +52,7 @@ type machine struct {
 	hostPattern, executable, secretDirectory, dataDirectory, outputDirectory string
 	rackCount, shardCount, connectionCount, spareCount, feedShardCount       int
 	writeRate, fillGigabytes                                                 float64
-	steadyDuration, outageTimeout                                            time.Duration
+	steadyDuration, outageDuration, recoveryTimeout                          time.Duration
 	faults                                                                   []string
 	searchRates                                                              []float64
 	searchP99                                                                time.Duration
@@ -78,11 +78,12 @@ func main() {
 	pflag.IntVar(&m.shardCount, "shards", 3000, "shards of the index")
 	pflag.IntVar(&m.connectionCount, "connections", 20_000, "connections of all generators")
 	pflag.IntVar(&m.spareCount, "spare-generators", 0, "most generators that the calibration may drop")
-	pflag.Float64Var(&m.writeRate, "rate", 350_000, "writes per second of all generators, with 0.2 reads per write")
-	pflag.Float64Var(&m.fillGigabytes, "fill-gb", 0, "GB of documents per node to write first, of which 72% remain after compression; with 0, nothing expires")
+	pflag.Float64Var(&m.writeRate, "rate", 350_000, "writes per second of all generators, with two reads per seven writes")
+	pflag.Float64Var(&m.fillGigabytes, "fill-gb", 0, "GB of tables per node to write first and keep out of the page cache; with 0, there are no cold reads")
 	pflag.DurationVar(&m.steadyDuration, "steady", 40*time.Second, "measured time before the first fault")
 	pflag.StringSliceVar(&m.faults, "faults", nil, "a unique name for each fault; they are 20 s apart")
-	pflag.DurationVar(&m.outageTimeout, "outage-timeout", 0, "if set, add the phases backup and outage, and wait at most this long for the rebuild and the backup")
+	pflag.DurationVar(&m.outageDuration, "outage", 0, "if set, add the phases backup, outage and recovery, with an outage of this duration")
+	pflag.DurationVar(&m.recoveryTimeout, "recovery-timeout", 2*time.Minute, "longest wait after the outage for the copies and the backup")
 	pflag.StringVar(&m.backupRate, "backup-rate", "128mb", "max_snapshot_bytes_per_sec of the repository")
 	pflag.IntVar(&m.feedShardCount, "feed-shards", 256, "shards that the feed consumer follows")
 	pflag.Float64SliceVar(&m.searchRates, "search-rates", nil, "instead of all other steps, try these descending values of --rate for --steady each, until one meets --search-p99")
@@ -101,7 +102,7 @@ func main() {
 
 // runRoles returns after the generators and the operator have finished. A machine with another role runs until a signal.
 func (m *machine) runRoles() error {
-	if m.controllers.count == 0 || m.nodes.count < m.rackCount || m.generators.count <= m.spareCount || m.outageTimeout > 0 && m.repositories.count == 0 ||
+	if m.controllers.count == 0 || m.nodes.count < m.rackCount || m.generators.count <= m.spareCount || m.outageDuration > 0 && m.repositories.count == 0 ||
 		slices.Contains([]string{m.secretDirectory, m.dataDirectory, m.outputDirectory}, "") {
 		return errors.New("expected the three directories, --controllers, --nodes for all --racks, more --generators than spares, and --repositories for an outage")
 	}
@@ -146,6 +147,11 @@ func formatMachineName(index int) string { return fmt.Sprint("machine-", index) 
 func (m *machine) openLog(name string) (*slog.Logger, error) {
 	file, err := os.OpenFile(filepath.Join(m.outputDirectory, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	return slog.New(slog.NewJSONHandler(file, nil)), err
+}
+
+// logCompletion records that one machine has finished its part of a task that began at startTime.
+func logCompletion(task, machineName string, startTime time.Time) {
+	slog.Info(completionMessage, "name", task, "machine", machineName, "seconds", time.Since(startTime).Seconds())
 }
 
 func logFailure(step string, err error) error {

@@ -20,6 +20,9 @@ import (
 
 const (
 	setupTimeout = 90 * time.Second
+	// mergeDelay lets the nodes finish the fill's merges.
+	mergeDelay             = 15 * time.Second
+	partitionsPerRetention = 16
 	// failedGeneratorLatency ranks a generator last if its step has failed or timed out.
 	failedGeneratorLatency = time.Hour
 )
@@ -48,18 +51,21 @@ func (m *machine) runOperator(ctx context.Context) error {
 	latencies := m.waitForGenerators(ctx, "calibration", start, startDelay+calibrationWarmUp+3*calibrationDuration)
 	start.GeneratorIndices = selectGenerators(latencies, m.generators.count-m.spareCount)
 	startStep("fill")
-	expiryCutoff := start.StartTime.Add(expiringFillDuration + fillGap/2)
-	m.waitForGenerators(ctx, "fill", start, time.Until(expiryCutoff)+retainedFillTimeout+10*time.Second)
+	m.waitForGenerators(ctx, "fill", start, fillTimeout+time.Minute)
+	if m.fillGigabytes > 0 {
+		// One partition of each shard closes during the load, and nothing expires.
+		loadDuration := start.Phases[len(start.Phases)-1].StartTime.Sub(start.StartTime)
+		settings := object{"index.retention": fmt.Sprintf("%.0fs", partitionsPerRetention*loadDuration.Seconds())}
+		_ = logFailure("retention", m.sendUntilAccepted(ctx, http.MethodPut, "/"+indexName+"/_settings", settings, nil))
+		timeutil.SleepFor(ctx, mergeDelay)
+	}
 	startStep("load")
 	lastPhase, endTime := start.Phases[len(start.Phases)-2], start.Phases[len(start.Phases)-1].StartTime
-	if m.fillGigabytes > 0 {
-		go m.expireDocuments(ctx, expiryCutoff, lastPhase.StartTime.Add(faultInterval))
-	}
 	loadContext, cancel := context.WithDeadline(ctx, endTime)
 	defer cancel()
 	var consumer sync.WaitGroup
-	if m.outageTimeout > 0 {
-		timeutil.SleepFor(ctx, time.Until(lastPhase.StartTime.Add(-backupLead)))
+	if m.outageDuration > 0 {
+		timeutil.SleepFor(ctx, time.Until(lastPhase.StartTime.Add(-m.outageDuration-backupLead)))
 		consumer.Go(func() { m.consumeFeed(ctx, loadContext) })
 		_ = logFailure("outage", m.observeOutage(loadContext, lastPhase.StartTime))
 		_ = logFailure("stop", m.publishAnnouncement(ctx, "stop", announcement{}))
@@ -93,7 +99,7 @@ func (m *machine) createCluster(ctx context.Context) error {
 	slog.Info("nodes joined")
 	err = errors.Join(m.createClusterClient(setupTimeout).CreateIndex(ctx, coordinationPath[1:], 1, 2),
 		m.sendUntilAccepted(ctx, http.MethodPut, "/_syncset/users/generator", object{"password": m.password, "grants": []string{"write:*"}}, nil))
-	if m.outageTimeout > 0 {
+	if m.outageDuration > 0 {
 		repository := object{"type": "s3", "settings": object{"bucket": "backups", "max_snapshot_bytes_per_sec": m.backupRate}}
 		err = errors.Join(err, m.sendUntilAccepted(ctx, http.MethodPut, "/_snapshot/backups?verify=false", repository, nil))
 	}
@@ -103,7 +109,7 @@ func (m *machine) createCluster(ctx context.Context) error {
 func (m *machine) createIndex(ctx context.Context, name string) error {
 	settings := object{"number_of_shards": m.shardCount, "number_of_replicas": 2, "retention": "90d"}
 	if m.fillGigabytes > 0 {
-		settings["retention"] = "5m" // Closes partitions until expireDocuments knows the exact value.
+		settings["retention"] = "6m" // Closes a partition every 22 s, and outlasts the fill.
 	}
 	defer m.waitForGreen(ctx, 1)
 	return m.createClusterClient(setupTimeout).SendJSON(ctx, http.MethodPut, "/"+name, object{"settings": settings}, nil)
@@ -151,17 +157,8 @@ func selectGenerators(latencies map[int]time.Duration, minCount int) []int {
 	return indices
 }
 
-// expireDocuments lets the documents from before cutoff reach the retention by endTime, and then extends it, so that no later one expires.
-func (m *machine) expireDocuments(ctx context.Context, cutoff, endTime time.Time) {
-	for _, retention := range []time.Duration{endTime.Sub(cutoff), endTime.Sub(cutoff) + m.outageTimeout + 2*readBackTimeout} {
-		err := m.sendUntilAccepted(ctx, http.MethodPut, "/"+indexName+"/_settings", object{"index.retention": fmt.Sprintf("%.0fs", retention.Seconds())}, nil)
-		slog.Info("retention changed", "retention", retention.String(), "error", err)
-		timeutil.SleepFor(ctx, time.Until(endTime))
-	}
-}
-
-// observeOutage starts a backup, and returns when that has ended and the copies that were lost at outageTime are rebuilt.
-func (m *machine) observeOutage(ctx context.Context, outageTime time.Time) error {
+// observeOutage starts a backup, and returns when that has ended and, after recoveryTime, all copies are in sync.
+func (m *machine) observeOutage(ctx context.Context, recoveryTime time.Time) error {
 	const snapshotPath = "/_snapshot/backups/outage"
 	var backup sync.WaitGroup
 	defer backup.Wait()
@@ -170,14 +167,30 @@ func (m *machine) observeOutage(ctx context.Context, outageTime time.Time) error
 		err := m.createClusterClient(0).SendJSON(ctx, http.MethodPut, snapshotPath+"?wait_for_completion=true", object{"indices": indexName}, &response)
 		slog.Info("backup ended", "state", response.Snapshot["state"], "shards", response.Snapshot["shards"], "error", err)
 	})
-	timeutil.SleepFor(ctx, time.Until(outageTime.Add(faultInterval)))
-	clusterClient := m.createClusterClient(5 * time.Second)
-	if err := clusterClient.WaitForGreen(ctx, 1); err != nil {
-		return err
+	timeutil.SleepFor(ctx, time.Until(recoveryTime))
+	clusterClient, laggingNodes := m.createClusterClient(5*time.Second), map[string]bool{}
+	for timeutil.SleepFor(ctx, time.Second) {
+		var copies []struct{ State, Node string }
+		if logFailure("shards", clusterClient.SendJSON(ctx, http.MethodGet, "/_cat/shards/"+indexName+"?format=json&h=state,node", nil, &copies)) != nil {
+			continue
+		}
+		previousNodes := laggingNodes
+		laggingNodes = map[string]bool{}
+		for _, shardCopy := range copies {
+			if shardCopy.State != "STARTED" {
+				laggingNodes[shardCopy.Node] = true
+			}
+		}
+		for name := range previousNodes {
+			if !laggingNodes[name] && name != "" {
+				logCompletion("catch-up", name, recoveryTime)
+			}
+		}
+		if len(laggingNodes) == 0 {
+			return nil
+		}
 	}
-	health, err := clusterClient.GetHealth(ctx)
-	slog.Info("rebuild ended", "health", health)
-	return err
+	return fmt.Errorf("%d nodes have copies that are not in sync: %w", len(laggingNodes), ctx.Err())
 }
 
 // consumeFeed follows the feed until it has caught up after loadContext has ended, or for another 30 s.

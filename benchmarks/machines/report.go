@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -61,7 +62,7 @@ func writeReport(destination io.Writer, directory string) error {
 	defer output.Flush()
 	logs := readRecords(directory, "*.log")
 	writeLogSummary(output, logs)
-	load, resultsByMachine, err := writeKeySpaces(output, directory, logs)
+	load, resultsByMachine, resultsByClass, err := writeSteps(output, directory)
 	if err != nil {
 		return err
 	}
@@ -82,6 +83,7 @@ func writeReport(destination io.Writer, directory string) error {
 	}
 	fmt.Fprint(output, "\nPhase"+header)
 	machineSamples, nodeSamples := readRecords(directory, "machine.samples"), readRecords(directory, "node.samples")
+	gatewaySamples := readRecords(directory, "gateway.samples")
 	var details strings.Builder
 	for index := 0; index+1 < len(phases); index++ {
 		startTime := phases[index].StartTime
@@ -91,13 +93,19 @@ func writeReport(destination io.Writer, directory string) error {
 		}
 		endTime := startTime.Add(time.Duration(end-first) * time.Second)
 		writeLatencies(output, phases[index].Name, load, first, end)
+		for _, class := range bench.ListTrafficClasses() {
+			if result := resultsByClass[class.Name]; result != nil {
+				writeLatencies(output, "  "+class.Name, result, first, end)
+			}
+		}
 		if strings.HasPrefix(phases[index].Name, "slow") {
 			writeLatencies(output, "  its seconds 3 to 10", load, first+2, min(end, first+10))
 		}
 		fmt.Fprintf(&details, "\n== %s, from %s\n", phases[index].Name, startTime.UTC().Format(time.TimeOnly))
 		writeEvents(&details, selectRecords(logs, startTime, endTime), startTime)
-		writeResources(&details, selectRecords(machineSamples, startTime.Add(time.Second), endTime.Add(time.Second)), selectRecords(nodeSamples, startTime, endTime))
+		writeResources(&details, selectRecords(machineSamples, startTime.Add(time.Second), endTime.Add(time.Second)), selectRecords(nodeSamples, startTime, endTime), selectRecords(gatewaySamples, startTime, endTime))
 	}
+	writeCompletions(output, logs, machineSamples, phases, resultsByMachine)
 	fmt.Fprintln(output, details.String())
 	annotateStalls(load, machineSamples)
 	load.PrintTimeline(output)
@@ -141,27 +149,35 @@ func writeLogSummary(output io.Writer, logs []record) {
 	}
 }
 
-// writeKeySpaces writes the merged checks of each step, and returns the results of the measured load.
-func writeKeySpaces(output io.Writer, directory string, logs []record) (merged *bench.Result, resultsByMachine map[string]*bench.Result, err error) {
-	expiredCounts := map[string]int64{}
-	for _, line := range logs {
-		expiredCounts[line.Get("name").Str] += line.Get("expired_count").Int()
-	}
-	fmt.Fprint(output, "\nStep\tgenerators\tseconds\toperations\tabandoned\tread back\tis complete\texpired\tlost\tstale\twrong\terrors\n")
-	for _, name := range []string{"calibration", "expiring-fill", "retained-fill", "load"} {
-		resultsByMachine = map[string]*bench.Result{}
-		for _, path := range listFiles(directory, name+".json.gz") {
-			if resultsByMachine[filepath.Base(filepath.Dir(path))], err = bench.ReadResultFile(path); err != nil {
-				return nil, nil, err
+// writeSteps writes the merged checks of each step, and returns the results of the measured load.
+func writeSteps(output io.Writer, directory string) (merged *bench.Result, resultsByMachine, resultsByClass map[string]*bench.Result, err error) {
+	fmt.Fprint(output, "\nStep\tgenerators\tseconds\toperations\tabandoned\tread back\tlost\tstale\twrong\terrors\n")
+	for _, step := range []string{"calibration", "fill", "load"} {
+		resultsByMachine, resultsByClass = map[string]*bench.Result{}, map[string]*bench.Result{}
+		for _, path := range listFiles(directory, formatResultName(step, "*")) {
+			result, err := bench.ReadResultFile(path)
+			if err == nil {
+				err = errors.Join(mergeResult(resultsByMachine, filepath.Base(filepath.Dir(path)), result), mergeResult(resultsByClass, strings.Split(filepath.Base(path), ".")[1], result))
+			}
+			if err != nil {
+				return nil, nil, nil, err
 			}
 		}
-		if merged, err = bench.Merge(slices.Collect(maps.Values(resultsByMachine))...); err == nil {
+		if merged, err = bench.MergeRuns(slices.Collect(maps.Values(resultsByMachine))...); err == nil {
 			total, violations := merged.Sum(bench.AllSeries...), merged.Violations
-			fmt.Fprintf(output, "%s\t%d\t%.0f\t%d\t%d\t%d\t%t\t%d\t%d\t%d\t%d\t%v\n", name, len(merged.Seeds), merged.Duration.Seconds(), total.OperationCount, total.AbandonedCount,
-				merged.ReadBackCount, merged.IsReadBackComplete, expiredCounts[name], violations.Lost, violations.Stale, violations.Wrong, merged.Errors)
+			fmt.Fprintf(output, "%s\t%d\t%.0f\t%d\t%d\t%d\t%d\t%d\t%d\t%v\n", step, len(resultsByMachine), merged.Duration.Seconds(), total.OperationCount, total.AbandonedCount,
+				merged.ReadBackCount, violations.Lost, violations.Stale, violations.Wrong, merged.Errors)
 		}
 	}
-	return merged, resultsByMachine, err
+	return merged, resultsByMachine, resultsByClass, err
+}
+
+func mergeResult(results map[string]*bench.Result, name string, result *bench.Result) (err error) {
+	if results[name] != nil {
+		result, err = bench.MergeRuns(results[name], result)
+	}
+	results[name] = result
+	return err
 }
 
 // writeLatencies writes a row, in milliseconds, for all clients' requests that ended in the seconds from first to before end.
@@ -174,7 +190,7 @@ func writeLatencies(output io.Writer, name string, result *bench.Result, first, 
 	}
 	total := result.SumRange(first, end, bench.AllSeries...)
 	fmt.Fprintf(output, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%d\t%d\t%.0f%%\t%d\n", name, first, 1000*total.GetPercentile(50).Seconds(), 1000*total.GetPercentile(99).Seconds(),
-		getMedian(p50s), getMedian(p99s), slices.Max(p99s), first+slices.Index(p99s, slices.Max(p99s)), total.LongestWait.Milliseconds(), 100*slices.Min(rates)/result.OfferedRate, total.ErrorCount)
+		getMedian(p50s), getMedian(p99s), slices.Max(p99s), first+slices.Index(p99s, slices.Max(p99s)), total.LongestWait.Milliseconds(), 100*slices.Min(rates)/getMedian(rates), total.ErrorCount)
 }
 
 // writeEvents writes one row for each burst of log lines of one kind. A pause of a second ends a burst.
@@ -203,53 +219,5 @@ func writeEvents(output io.Writer, logs []record, startTime time.Time) {
 		first := burst[0]
 		fmt.Fprintf(output, "%.50s\t%d\t%d\t%d\t%s %.140s\n", cmp.Or(first.Get("kind").Str, first.Get("msg").Str), first.time.Sub(startTime).Milliseconds(),
 			burst[len(burst)-1].time.Sub(startTime).Milliseconds(), count, first.machineName, first.Get("[description,cause,evidence,error,after_last_entry]").Raw)
-	}
-}
-
-// writeResources writes each counter's mean for the median and the highest machine of each role, and its highest sample.
-func writeResources(output io.Writer, machineSamples, nodeSamples []record) {
-	series := map[string]map[string][]float64{} // by counter and machine
-	addValue := func(counter, machineName string, value float64) {
-		if series[counter] == nil {
-			series[counter] = map[string][]float64{}
-		}
-		series[counter][machineName] = append(series[counter][machineName], value)
-	}
-	for _, sample := range machineSamples {
-		values, role := sample.Get("values").Map(), "repository"
-		for _, candidate := range []string{"controller", "gateway", "node"} {
-			if values[candidate+"_cores"].Exists() {
-				role = candidate
-			}
-		}
-		for name, value := range values {
-			addValue(role+" "+name, sample.machineName, value.Num)
-		}
-	}
-	previousSamples := map[string]record{}
-	for _, sample := range nodeSamples {
-		for _, name := range []string{"stored", "disk_free", "resident_memory"} {
-			addValue("node "+name+"_gb", sample.machineName, sample.Get("values."+name+"_bytes").Num/1e9)
-		}
-		previous, exists := previousSamples[sample.machineName]
-		getIncrease := func(name string) float64 { return sample.Get("values."+name).Num - previous.Get("values."+name).Num }
-		if syncCount := getIncrease("fsync_duration_seconds_count"); exists && syncCount > 0 {
-			addValue("node syncs", sample.machineName, syncCount/sample.time.Sub(previous.time).Seconds())
-			addValue("node sync_ms", sample.machineName, 1000*getIncrease("fsync_duration_seconds_sum")/syncCount)
-		}
-		previousSamples[sample.machineName] = sample
-	}
-	fmt.Fprint(output, "\nResource\tmedian machine\thighest machine\t\thighest sample\n")
-	for _, counter := range slices.Sorted(maps.Keys(series)) {
-		names := slices.Sorted(maps.Keys(series[counter]))
-		means, peaks := make([]float64, len(names)), make([]float64, len(names))
-		for index, name := range names {
-			for _, value := range series[counter][name] {
-				means[index], peaks[index] = means[index]+value/float64(len(series[counter][name])), max(peaks[index], value)
-			}
-		}
-		if highestMean, peak := slices.Max(means), slices.Max(peaks); peak > 0 {
-			fmt.Fprintf(output, "  %s\t%.2f\t%.2f\t%s\t%.2f\t%s\n", counter, getMedian(means), highestMean, names[slices.Index(means, highestMean)], peak, names[slices.Index(peaks, peak)])
-		}
 	}
 }

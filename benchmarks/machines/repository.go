@@ -8,12 +8,17 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"syncset/internal/testutil/s3test"
 )
 
-var shardDirectoryPattern = regexp.MustCompile(`\bdata/[^/]+`)
+var (
+	shardDirectoryPattern = regexp.MustCompile(`\bdata/[^/]+`)
+	// uploadedSize counts the bytes that this machine's node has sent to the backup.
+	uploadedSize atomic.Int64
+)
 
 // findRepositoryIndex returns the machine that stores an object or a listed directory. A shard's files share a machine,
 // and so does all metadata. That serves a snapshot and a restore, but no deletion, whose keys are in the request's body.
@@ -34,6 +39,9 @@ func (m *machine) startRepository() error {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", m.getAddress(m.findRepositoryIndex(request.In), repositoryPort)
 	}}
 	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
+		if m.nodes.containsIndex(m.index) && strings.HasPrefix(request.RemoteAddr, "127.") {
+			uploadedSize.Add(max(0, request.ContentLength))
+		}
 		if m.findRepositoryIndex(request) != m.index {
 			proxy.ServeHTTP(writer, request)
 			return

@@ -21,7 +21,7 @@ import (
 
 var (
 	diskNamePattern = regexp.MustCompile(`^((s|v|xv)d[a-z]+|nvme\d+n\d+)$`)
-	metricPattern   = regexp.MustCompile(`(?m)^(?:syncset_|process_|go_)((?:fsync|request|gc)_duration_seconds_(?:sum|count)\S*|operations_failed_total\S*|` +
+	metricPattern   = regexp.MustCompile(`(?m)^(?:syncset_|process_|go_)((?:fsync|request|gc)_duration_seconds_(?:sum|count)\S*|fsync_duration_seconds_bucket\S*|operations_failed_total\S*|` +
 		`stored_bytes|disk_free_bytes|resident_memory_bytes|documents|tables|copies|primaries|recovery_\w+|checkpoint_lag_operations|resync_seconds) (\S+)$`)
 )
 
@@ -32,10 +32,17 @@ func readCounters(processes []*devcluster.Process) map[string]float64 {
 	for _, process := range processes {
 		counters[process.Name+"_cores"], _ = process.GetCPUSeconds()
 	}
+	counters["backup_mb"] = float64(uploadedSize.Load()) / 1e6
 	filesystem, _ := procfs.NewDefaultFS()
 	if stat, err := filesystem.Stat(); err == nil {
 		cpu := stat.CPUTotal
 		counters["busy_cores"], counters["steal_cores"] = cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Steal
+		counters["kernel_cores"], counters["iowait_cores"], counters["idle_cores"] = cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Iowait, cpu.Idle
+	}
+	for _, resource := range []string{"cpu", "io"} {
+		if pressure, err := filesystem.PSIStatsForResource(resource); err == nil && pressure.Some != nil {
+			counters[resource+"_pressure_ms"] = float64(pressure.Some.Total) / 1000
+		}
 	}
 	self, _ := filesystem.Self()
 	if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {
@@ -55,6 +62,9 @@ func readCounters(processes []*devcluster.Process) map[string]float64 {
 				counters["disk_writes"] += float64(disk.WriteIOs)
 				counters["disk_written_mb"] += float64(disk.WriteSectors) * 512 / 1e6
 				counters["disk_read_mb"] += float64(disk.ReadSectors) * 512 / 1e6
+				counters["disk_reads"] += float64(disk.ReadIOs)
+				counters["disk_busy_ms"] += float64(disk.IOsTotalTicks)
+				counters["disk_flush_ms"] += float64(disk.TimeSpentFlushing)
 				counters["disk_wait_ms"] += float64(disk.WeightedIOTicks)
 			}
 		}
@@ -81,11 +91,11 @@ func (m *machine) sampleMachine(ctx context.Context, processes []*devcluster.Pro
 	}
 }
 
-// sampleMetrics logs some metrics of the local node or gateway every 5 s.
+// sampleMetrics logs some metrics of the local node or gateway every 2 s.
 func (m *machine) sampleMetrics(ctx context.Context, role string, portOffset int) {
 	logger, err := m.openLog(role + ".samples")
 	localClient := m.createLocalClient("generator", portOffset)
-	for logFailure("metrics", err) == nil && timeutil.SleepFor(ctx, 5*time.Second) {
+	for logFailure("metrics", err) == nil && timeutil.SleepFor(ctx, 2*time.Second) {
 		if response, err := localClient.Send(ctx, http.MethodGet, "/metrics", nil); err == nil && response.StatusCode == http.StatusOK {
 			values := map[string]float64{}
 			for _, match := range metricPattern.FindAllStringSubmatch(string(response.Body), -1) {
@@ -96,7 +106,7 @@ func (m *machine) sampleMetrics(ctx context.Context, role string, portOffset int
 	}
 }
 
-// recordProfiles profiles the first three nodes and one gateway, in the steady phase and twice in an outage.
+// recordProfiles profiles the first three nodes and one gateway, in the steady phase, twice in an outage, and in the recovery.
 func (m *machine) recordProfiles(ctx context.Context, load announcement) {
 	role, portOffset := "node", nodePort
 	if len(load.GeneratorIndices) > 0 && m.index == load.GeneratorIndices[0] {
@@ -105,7 +115,7 @@ func (m *machine) recordProfiles(ctx context.Context, load announcement) {
 		return
 	}
 	for _, phase := range load.Phases {
-		for _, second := range map[string][]int{"steady": {10}, "outage": {10, 31}}[phase.Name] {
+		for _, second := range map[string][]int{"steady": {10}, "outage": {10, 61}, "recovery": {10}}[phase.Name] {
 			if delay := time.Until(phase.StartTime.Add(time.Duration(second) * time.Second)); delay > 0 && timeutil.SleepFor(ctx, delay) {
 				m.saveResponse(ctx, m.createLocalClient("admin", portOffset), profilePath, role+"-"+phase.Name+"-"+strconv.Itoa(second)+".pprof")
 			}

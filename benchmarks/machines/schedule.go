@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"syncset/internal/timeutil"
+	"syncset/internal/tools/devcluster"
 )
 
 const (
@@ -67,9 +68,10 @@ func (m *machine) planPhases(startTime time.Time) (phases []phase) {
 	for _, name := range m.faults {
 		addPhase(name, faultInterval)
 	}
-	if m.outageTimeout > 0 {
+	if m.outageDuration > 0 {
 		addPhase("backup", backupLead)
-		addPhase("outage", m.outageTimeout)
+		addPhase("outage", m.outageDuration)
+		addPhase("recovery", m.recoveryTimeout)
 	}
 	addPhase("end", 0)
 	return phases
@@ -87,5 +89,12 @@ func (m *machine) writeSchedule(ctx context.Context) error {
 	}
 	fmt.Print(string(text))
 	go m.recordProfiles(ctx, load)
+	if m.nodes.containsIndex(m.index) && m.fillGigabytes > 0 {
+		var tables devcluster.ColdTables
+		if err := tables.AddNode(m.getNodeDirectory()); err != nil {
+			return err
+		}
+		go func() { _ = logFailure("eviction", tables.EvictPeriodically(ctx)) }()
+	}
 	return os.WriteFile(filepath.Join(m.outputDirectory, "schedule"), text, 0o644)
 }

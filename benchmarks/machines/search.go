@@ -19,6 +19,7 @@ import (
 const (
 	searchWarmUp           = 10 * time.Second
 	searchReadBackFraction = 0.01
+	searchRequestsPerWrite = 1.2
 )
 
 func formatTrialName(number int) string { return fmt.Sprint("trial", number) }
@@ -83,7 +84,7 @@ func (m *machine) runTrial(ctx context.Context, driver *embeddedDriver, startTim
 	if err != nil {
 		return 0, err
 	}
-	name, load := driver.indexName, m.getLoadShare(writeRate, m.generators.count, startTime, searchWarmUp, m.steadyDuration)
+	name, load := driver.indexName, m.getLoadShare(searchRequestsPerWrite*writeRate, m.generators.count, startTime, searchWarmUp, m.steadyDuration)
 	if m.index == m.generators.first {
 		load.MeasureCPU = driver.measureNodeCPU
 	}

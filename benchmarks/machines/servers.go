@@ -66,6 +66,15 @@ func (m *machine) getControllersFlag() string {
 	return "--controllers=" + strings.Join(m.listAddresses("", m.controllers, controllerPort), ",")
 }
 
+func (m *machine) getNodeDirectory() string {
+	return filepath.Join(m.dataDirectory, formatMachineName(m.index)+"-node")
+}
+
+// getRack returns this machine's rack, if each is a consecutive part of machines.
+func (m *machine) getRack(machines indexRange) string {
+	return fmt.Sprint("rack", (m.index-machines.first)*m.rackCount/machines.count)
+}
+
 // startServers starts the servers of this machine's roles, which end with this process. They inherit SYNCSET_* variables.
 func (m *machine) startServers() (processes []*devcluster.Process, err error) {
 	name := formatMachineName(m.index)
@@ -80,18 +89,18 @@ func (m *machine) startServers() (processes []*devcluster.Process, err error) {
 	}
 	if m.controllers.containsIndex(m.index) {
 		startServer("controller", "tls", "--data-dir", filepath.Join(m.dataDirectory, name+"-controller"),
-			"--listen", m.getListenAddress(controllerPort), "--advertise", m.getAddress(m.index, controllerPort))
+			"--rack", m.getRack(m.controllers), "--listen", m.getListenAddress(controllerPort), "--advertise", m.getAddress(m.index, controllerPort))
 	}
 	if m.nodes.containsIndex(m.index) {
-		startServer("node", "tls", "--data-dir", filepath.Join(m.dataDirectory, name+"-node"), m.getControllersFlag(),
-			"--rack", fmt.Sprint("rack", (m.index-m.nodes.first)*m.rackCount/m.nodes.count),
+		startServer("node", "tls", "--data-dir", m.getNodeDirectory(), m.getControllersFlag(),
+			"--rack", m.getRack(m.nodes),
 			"--transport-listen", m.getListenAddress(transportPort), "--transport-advertise", m.getAddress(m.index, transportPort),
 			"--http-listen", m.getListenAddress(nodePort), "--http-advertise", "https://"+m.getAddress(m.index, nodePort),
 			"--s3-endpoint", "http://127.0.0.1"+m.getPort(m.index, repositoryPort), "--s3-region=benchmark",
 			"--s3-access-key-id=benchmark", "--s3-secret-key-file", m.secretDirectory+"/password")
 		go m.sampleMetrics(context.Background(), "node", nodePort)
 	}
-	if m.generators.containsIndex(m.index) && m.searchRates == nil || m.index == m.operatorIndex && m.outageTimeout > 0 {
+	if m.generators.containsIndex(m.index) && m.searchRates == nil || m.index == m.operatorIndex && m.outageDuration > 0 {
 		startServer("gateway", "gateway-tls", m.getControllersFlag(), "--http-listen", m.getListenAddress(gatewayPort))
 		go m.sampleMetrics(context.Background(), "gateway", gatewayPort)
 	}

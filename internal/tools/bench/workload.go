@@ -33,7 +33,10 @@ const (
 var allOperations = []Operation{OperationScan, OperationRepeatScan, OperationBulk, OperationState, OperationLateState,
 	OperationUpdate, OperationDelete, OperationGet, OperationMultiGet, OperationHistory, OperationGroup, OperationPage, OperationDepotBatch}
 
-const pageSize = 10
+const (
+	pageSize       = 10
+	depotBatchSize = 30
+)
 
 func (o Operation) isRead() bool {
 	return o == OperationGet || o == OperationMultiGet || o == OperationHistory || o == OperationPage
@@ -84,7 +87,7 @@ type Workload struct {
 
 // selectDepotDocuments selects the documents of a large depot network: scans of 1 to 2 KB with random ids, and small states.
 func (w *Workload) selectDepotDocuments() {
-	w.MinScanSize, w.MaxScanSize, w.IDShape, w.IsStateRouted, w.BulkSize = 1000, 2000, IDShapeUUID, true, 30
+	w.MinScanSize, w.MaxScanSize, w.IDShape, w.IsStateRouted, w.BulkSize = 1000, 2000, IDShapeUUID, true, depotBatchSize
 }
 
 // presets are changes to the main workload.
@@ -133,13 +136,17 @@ func GetWorkload(name string) (Workload, error) {
 	if applyPreset == nil {
 		return Workload{}, fmt.Errorf("unknown workload %q, expected one of %s", name, strings.Join(ListWorkloads(), ", "))
 	}
+	return buildWorkload(applyPreset), nil
+}
+
+func buildWorkload(applyPreset func(*Workload)) Workload {
 	workload := Workload{
 		Mix: Mix{OperationScan: 54, OperationRepeatScan: 2, OperationBulk: 0.1, OperationState: 18, OperationLateState: 1,
 			OperationGet: 15, OperationHistory: 10},
 		ParcelCount: 100_000, HistoryLength: 20, Skew: 0.99, DocumentSize: 300, BulkSize: 100, MultiGetSize: 20,
 	}
 	applyPreset(&workload)
-	return workload, nil
+	return workload
 }
 
 // Validate checks every field. Its errors name the command-line flags.

@@ -1,29 +1,18 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"syncset/internal/timeutil"
 	"syncset/internal/tools/bench"
+	"syncset/internal/tools/devcluster"
 )
 
-const (
-	// storedScanSize is about what a scan of the workload "depot-batches" takes in a table.
-	storedScanSize = 1100
-	// transitPeriodsPerRetention is a retention of 90 days divided by the five days in which a parcel gets its scans.
-	transitPeriodsPerRetention = 18
-	sliceFillConnectionCount   = 64
-	sliceFillBulkSize          = 200
-	evictionInterval           = time.Second
-)
+const sliceFillConnectionCount = 64
 
 // getFillPartitionFlag makes the fill close partitions by size, about as many as a whole retention would.
 func (o *Options) getFillPartitionFlag() string {
@@ -33,13 +22,8 @@ func (o *Options) getFillPartitionFlag() string {
 // fillSlice writes the scans of one retention in chronological order until the mean copy has Options.CopySize, and then
 // restarts the nodes without the fill's flag. Reads of the returned key space are uniform over all of its parcels.
 func (s *Session) fillSlice(ctx context.Context) (*Load, error) {
-	workload, err := bench.GetWorkload("depot-batches")
-	if err != nil {
-		return nil, err
-	}
 	nodeSize := uint64(s.Options.CopySize) * uint64(s.Options.ShardCount)
-	workload.ParcelCount = max(sliceFillBulkSize, int(nodeSize/storedScanSize)/workload.HistoryLength/transitPeriodsPerRetention)
-	workload.BulkSize, workload.Skew, workload.ReadsEarlierParcels = sliceFillBulkSize, 0, true
+	workload, _ := bench.BuildFillWorkload(nodeSize)
 	nodes := s.Cluster.GetNodes()
 	keySpace, err := s.NewLoad(ctx, workload, nil, nil)
 	if err != nil {
@@ -79,38 +63,21 @@ func (s *Session) fillSlice(ctx context.Context) (*Load, error) {
 	return keySpace, err
 }
 
-// startCacheEviction removes the nodes' present tables from the page cache, now and after every evictionInterval. They
-// stand for the old data of a node whose disk is far larger than its memory. Later tables stay cached, like its recent data.
+// startCacheEviction keeps the nodes' present tables out of the page cache until stop is called.
 func (s *Session) startCacheEviction(ctx context.Context) (stop func(), err error) {
-	var paths []string
+	var tables devcluster.ColdTables
 	for _, node := range s.Cluster.GetNodes() {
-		tables, err := fs.Glob(os.DirFS(node.DataDirectory), "engine/*.sst")
-		if err != nil {
+		if err := tables.AddNode(node.DataDirectory); err != nil {
 			return nil, err
 		}
-		for _, table := range tables {
-			paths = append(paths, filepath.Join(node.DataDirectory, table))
-		}
 	}
-	s.RecordMetric("cold_tables", float64(len(paths)))
-	evictTables := func() error {
-		for _, path := range paths {
-			if err := evictFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // A merge has replaced the table.
-				return err
-			}
-		}
-		return nil
-	}
-	if err := evictTables(); err != nil {
+	s.RecordMetric("cold_tables", float64(len(tables)))
+	if err := tables.EvictOnce(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	group.Go(func() {
-		for timeutil.SleepFor(ctx, evictionInterval) && s.recoveryError == nil {
-			s.recoveryError = evictTables()
-		}
-	})
+	group.Go(func() { s.recoveryError = cmp.Or(tables.EvictPeriodically(ctx), s.recoveryError) })
 	return func() {
 		cancel()
 		group.Wait()
