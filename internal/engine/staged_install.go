@@ -32,7 +32,7 @@ func (e *Engine) DiscardStagedTables(copyID protocol.CopyID) {
 	_ = e.store.DiscardStagedTables(copyID, nil) // A copy that is not stored has none.
 }
 
-// StageLocalTables stages the closed partitions that this node still has in an earlier copy of the same shard.
+// StageLocalTables stages the tables that this node still has in an earlier copy of the same shard.
 // They need no further space. It calls throttle between disk accesses.
 func (e *Engine) StageLocalTables(copyID protocol.CopyID, throttle func(size int) error) error {
 	c, shard, err := e.beginInstall(copyID)
@@ -43,12 +43,12 @@ func (e *Engine) StageLocalTables(copyID protocol.CopyID, throttle func(size int
 	if !slices.ContainsFunc(e.listCopies(), func(other *shardCopy) bool { return other != c && other.getShard() == shard }) {
 		return nil
 	}
-	if err := e.store.LinkClosedPartitions(copyID, throttle); !errors.Is(err, storage.ErrNotStored) {
+	if err := e.store.LinkOutdatedTables(copyID, throttle); !errors.Is(err, storage.ErrNotStored) {
 		return err
 	} else if err := e.commitUpdates(nil); err != nil {
 		return err
 	}
-	return e.store.LinkClosedPartitions(copyID, throttle)
+	return e.store.LinkOutdatedTables(copyID, throttle)
 }
 
 func (c *shardCopy) getShard() protocol.ShardID {

@@ -2,52 +2,23 @@ package recovery
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/hex"
-	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/engine"
 )
 
 // The target of a transfer stages each table under its hash, and tells the next sender what it has. That sender
-// can be another primary, since all copies have the same files for a closed partition. The first sender also keeps
-// its other tables from being merged until the transfer is over. See journal/full-nodes.md.
+// can be another primary, which continues after the last complete run. The first sender also keeps
+// its tables from being merged until the transfer is over. See journal/rebuilds.md.
 
 const (
 	// VersionResumableTransfers lets a sender use resumableOfferVersion.
 	VersionResumableTransfers = cluster.Version5
-	// A staged table is listed as its hash and its size.
-	hashSize        = 16
-	stagedEntrySize = hashSize + 8
 	// holdTimeout ends a hold after a failed attempt. It allows for a reboot of the target.
 	holdTimeout = 10 * time.Minute
 )
-
-// encodeStagedSizes omits the tables that exceed one frame, which takes a copy of hundreds of GB.
-func encodeStagedSizes(staged engine.StagedSizes) (encoded []byte) {
-	for text, size := range staged {
-		if hash, err := hex.DecodeString(text); err == nil && len(hash) == hashSize && len(encoded)+stagedEntrySize <= maxChunkSize {
-			encoded = binary.LittleEndian.AppendUint64(append(encoded, hash...), uint64(size))
-		}
-	}
-	return encoded
-}
-
-func decodeStagedSizes(encoded []byte) (engine.StagedSizes, error) {
-	staged := engine.StagedSizes{}
-	for entry := range slices.Chunk(encoded, stagedEntrySize) {
-		if len(entry) < stagedEntrySize || int64(binary.LittleEndian.Uint64(entry[hashSize:])) < 0 {
-			return nil, fmt.Errorf("%w: staged table %x", protocol.ErrMalformed, entry)
-		}
-		staged[hex.EncodeToString(entry[:hashSize])] = int64(binary.LittleEndian.Uint64(entry[hashSize:]))
-	}
-	return staged, nil
-}
 
 // tableHolds has one hold for all attempts of a transfer. Each attempt with a hold of its own could prevent all merges.
 type tableHolds struct {

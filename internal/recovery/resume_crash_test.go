@@ -15,10 +15,10 @@ import (
 )
 
 func resumeInstall(t *testing.T, source, target *engine.Engine) error {
-	staged := target.GetStagedSizes(targetCopy)
+	inventory, throttle := target.GetInventory(targetCopy), func(int) error { return nil }
 	var snapshot bytes.Buffer
-	requireNoError(t, source.WriteUnstaged(sourceCopy, staged, &snapshot))
-	_, err := target.ResumeInstall(targetCopy, staged, &snapshot, func(int) error { return nil })
+	requireNoError(t, source.WriteIncrement(sourceCopy, inventory, &snapshot, throttle))
+	_, err := target.InstallIncrement(targetCopy, inventory, &snapshot, throttle)
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
 	"syncset/internal/testutil"
@@ -177,7 +178,7 @@ func TestTransferResumesAfterTheSenderClosesTheConnection(t *testing.T) {
 	t.Parallel()
 	f := startResumeFixture(t)
 	var snapshot bytes.Buffer
-	requireNoError(t, f.sender.engine.WriteSnapshot(sourceCopy, &snapshot))
+	requireNoError(t, f.sender.engine.WriteIncrement(sourceCopy, engine.Inventory{}, &snapshot, nil))
 	connection, err := f.sender.dialRoute(t.Context(), Route{Node: getNodeID(f.receiver.endpoint)})
 	requireNoError(t, err)
 	peer := newStream(t.Context(), connection, time.Minute)
@@ -286,12 +287,17 @@ func TestLargeWriteBufferIsFlushedSoThatItsTransferCanResume(t *testing.T) {
 	}
 }
 
-func FuzzDecodeStagedSizes(f *testing.F) {
-	f.Add(encodeStagedSizes(engine.StagedSizes{strings.Repeat("ab", hashSize): 7}))
+func FuzzDecodeInventory(f *testing.F) {
+	base := engine.Base{Lineage: lineage.New(protocol.LineageElement{Position: sourcePosition}, sourcePosition), RunEnds: []uint64{3, 9}}
+	f.Add(encodeInventory(engine.Inventory{Staged: engine.StagedSizes{strings.Repeat("ab", hashSize): 7}, Bases: []engine.Base{base}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		staged, err := decodeStagedSizes(encoded[:min(len(encoded), maxChunkSize)])
-		if again, _ := decodeStagedSizes(encodeStagedSizes(staged)); err == nil && !reflect.DeepEqual(again, staged) {
-			t.Fatalf("%x decodes to %v, and after encoding to %v", encoded, staged, again)
+		// A shorter input cannot exceed maxRunEndCount.
+		inventory, err := decodeInventory(encoded[:min(len(encoded), maxRunEndCount)])
+		if err != nil || len(encoded) == 0 || len(inventory.Bases) > maxBaseCount {
+			return
+		}
+		if again, _ := decodeInventory(encodeInventory(inventory)); !reflect.DeepEqual(again, inventory) {
+			t.Fatalf("%x decodes to %v, and after encoding to %v", encoded, inventory, again)
 		}
 	})
 }

@@ -204,7 +204,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	if err != nil {
 		return err
 	}
-	staged, err := decodeStagedSizes(accepted)
+	inventory, err := decodeInventory(accepted)
 	if err != nil {
 		return err
 	}
@@ -226,7 +226,13 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		defer peer.job.Finish()
 		output := bufio.NewWriterSize(peer, maxChunkSize)
 		written <- s.runWatched(peer, cancel, func() error {
-			if err := s.options.Engine.WriteUnstaged(source, staged, output); err != nil {
+			var err error
+			if request.isResumable {
+				err = s.options.Engine.WriteIncrement(source, inventory, output, peer.recordLocalRead)
+			} else {
+				err = s.options.Engine.WriteSnapshot(source, output)
+			}
+			if err != nil {
 				return err
 			}
 			return output.Flush()
@@ -284,13 +290,18 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	defer peer.job.Finish()
 	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	var accepted []byte
-	var staged engine.StagedSizes
+	var inventory engine.Inventory
 	if request.isResumable {
 		if err := s.runWatched(peer, reportStall, func() error { return s.options.Engine.StageLocalTables(request.target, peer.recordLocalRead) }); err != nil {
 			return applied, err
 		}
-		accepted = encodeStagedSizes(s.options.Engine.GetStagedSizes(request.target))
-		staged, _ = decodeStagedSizes(accepted) // The sender omits only the tables that fit into the frame.
+		inventory = s.options.Engine.GetInventory(request.target)
+	}
+	stagedSize := inventory.Staged.GetTotal()
+	if request.isResumable {
+		accepted = encodeInventory(inventory)
+		listed, _ := decodeInventory(accepted)
+		inventory.Staged = listed.Staged // The sender omits only the tables that fit into the frame.
 	}
 	defer func() {
 		// The space is needed for writes, and the control plane moves only a copy of which little has arrived.
@@ -298,7 +309,7 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 			s.options.Engine.DiscardStagedTables(request.target)
 		}
 	}()
-	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64)), staged.GetTotal()); err != nil {
+	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64)), stagedSize); err != nil {
 		return applied, err
 	}
 	defer s.space.releaseSpace(request.target)
@@ -307,7 +318,7 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	}
 	err = s.runWatched(peer, reportStall, func() (err error) {
 		if request.isResumable {
-			applied, err = s.options.Engine.ResumeInstall(request.target, staged, peer, peer.recordLocalRead)
+			applied, err = s.options.Engine.InstallIncrement(request.target, inventory, peer, peer.recordLocalRead)
 		} else {
 			applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
 		}

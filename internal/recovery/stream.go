@@ -29,7 +29,7 @@ const (
 
 const (
 	// An offer of sizedOfferVersion also has the copy's size. So does one of resumableOfferVersion, whose
-	// frameAccepted lists the bytes that the target has staged.
+	// frameAccepted has the target's inventory.
 	formatVersion         = 1
 	sizedOfferVersion     = 2
 	resumableOfferVersion = 3

@@ -1,22 +1,21 @@
 package storage
 
-import (
-	"syncset/internal/core/protocol"
-	"syncset/internal/engine/table"
-)
+import "syncset/internal/core/protocol"
 
-// LinkClosedPartitions stages, for an empty copy, the closed partitions of the other copies of its shard, as hard
+// LinkOutdatedTables stages, for an empty copy, the tables of the other copies of its shard, as hard
 // links. StageTable checks their hashes like those of any file from before a restart. A table that cannot be linked
 // is left to the transfer. It calls throttle for each table.
-func (s *Store) LinkClosedPartitions(copyID protocol.CopyID, throttle func(size int) error) error {
+func (s *Store) LinkOutdatedTables(copyID protocol.CopyID, throttle func(size int) error) error {
 	donors, err := s.acquireDonors(copyID)
 	// A file must not be linked once its deletion has begun, which can truncate it.
 	for _, donor := range donors {
 		defer s.releaseVersion(donor)
 	}
 	stagedSizes := s.GetStagedSizes(copyID)
+	var manifests []*Manifest
 	for _, donor := range donors {
-		for _, t := range donor.listClosedTables() {
+		manifests = append(manifests, donor.buildManifest())
+		for t := range donor.listTables() {
 			if err := throttle(0); err != nil {
 				return err
 			}
@@ -25,6 +24,11 @@ func (s *Store) LinkClosedPartitions(copyID protocol.CopyID, throttle func(size 
 				s.addStagedTable(copyID, t.Hash, stagedTable{path: path, size: t.Size, isComplete: true})
 			}
 		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := s.copies[copyID]; c != nil && len(manifests) > 0 {
+		c.linkedManifests = manifests
 	}
 	return err
 }
@@ -45,16 +49,6 @@ func (s *Store) acquireDonors(copyID protocol.CopyID) (donors []*version, err er
 		}
 	}
 	return donors, nil
-}
-
-// listClosedTables returns the tables that are normally the same on all copies.
-func (v *version) listClosedTables() (tables []*table.Table) {
-	for _, r := range v.runs {
-		if r.IsFullyCompacted {
-			tables = append(tables, r.tables...)
-		}
-	}
-	return tables
 }
 
 // rejectStagedTable deletes a file that fails its hash or cannot be read, and ends the linking, which could bring it back.

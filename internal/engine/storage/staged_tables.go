@@ -78,6 +78,9 @@ func (s *Store) deleteStagedTables(c *storedCopy, keptHashes map[string]bool) {
 		}
 		return !keptHashes[hash]
 	})
+	if len(c.staged) == 0 {
+		c.linkedManifests, c.interruptedManifest = nil, nil
+	}
 }
 
 // DiscardStagedTables deletes the copy's staged tables, except for keptTables.
