@@ -9,15 +9,16 @@ import (
 type policyScenario struct {
 	policy register
 	path   string
+	blocks *blockScenario
 }
 
 func newPolicyScenario(roundNumber int) *policyScenario {
 	name := fmt.Sprint("policy-", roundNumber)
-	return &policyScenario{policy: register{name: name}, path: "/_plugins/_sm/policies/" + name}
+	return &policyScenario{policy: register{name: name}, path: "/_plugins/_sm/policies/" + name, blocks: newBlockScenario(roundNumber)}
 }
 
 func (s *policyScenario) listWorkloads() []workload {
-	return []workload{{2, 80 * time.Millisecond, []action{s.putPolicy, s.putPolicy, s.getPolicy, s.listPolicies, s.usePolicy, s.usePolicy, s.deletePolicy}}}
+	return append(s.blocks.listWorkloads(), workload{2, 80 * time.Millisecond, []action{s.putPolicy, s.putPolicy, s.getPolicy, s.listPolicies, s.usePolicy, s.usePolicy, s.deletePolicy}})
 }
 
 func isPresent(state *int64) bool { return *state != 0 }
@@ -63,4 +64,5 @@ func (s *policyScenario) deletePolicy(w *worker) {
 func (s *policyScenario) finishRound(w *worker) {
 	s.deletePolicy(w)
 	s.policy.assertLinearizable(w.t)
+	s.blocks.finishRound(w)
 }

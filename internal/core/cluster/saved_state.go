@@ -33,10 +33,12 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 		// The node would show a raised min_in_sync_copies that a recovery could lose. A lowered one is saved so that the next raise differs.
 		old := saved.Indices[index.Name]
 		changesMinimum := old != nil && saved.GetEffectiveMinInSyncCopies(old) != s.GetEffectiveMinInSyncCopies(index)
-		for number := uint64(0); (isUnsaved || wasRestoring || changesMinimum) && number < uint64(index.Settings.ShardCount); number++ {
+		// The node's primaries would confirm a write block or an alias change that a recovery could lose.
+		changesFence := old != nil && (old.AliasVersion != index.AliasVersion || old.Settings.GetBlocksWrites() != index.Settings.GetBlocksWrites())
+		for number := uint64(0); (isUnsaved || wasRestoring || changesMinimum || changesFence) && number < uint64(index.Settings.ShardCount); number++ {
 			shard := s.GetShard(index.FirstShardId + number)
 			for listed := range shard.IterateCopies {
-				if listed.NodeId == node && (isUnsaved || changesMinimum || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
+				if listed.NodeId == node && (isUnsaved || changesMinimum || changesFence || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
 					return true
 				}
 			}

@@ -25,6 +25,10 @@ type pendingPrimaryCheck struct {
 
 func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 	m := p.manager
+	if waiting.read != nil && p.retention.index.IsAliasOutdated(waiting.read.AliasVersion) {
+		m.sendAttemptReply(waiting.batch.caller, protocol.AttemptReply{ReadResult: protocol.ReadResult{Outcome: protocol.OutcomeAliasChanged}})
+		return
+	}
 	if waiting.read != nil && p.skipsConfirmation(waiting.read) {
 		p.startRead(&waiting)
 		return

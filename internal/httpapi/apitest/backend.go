@@ -253,13 +253,23 @@ func (b *Backend) Execute(requests []protocol.Request, _ time.Duration) error {
 		case configuration == nil:
 			b.publishState() // A node gives this outcome only once its own state lacks the shard.
 			SetOutcome(request, protocol.OutcomeIndexDeleted)
+		case request.Read != nil && request.Read.AliasVersion != 0 && b.committed.FindIndexByShard(request.Shard).IsAliasOutdated(request.Read.AliasVersion):
+			b.publishState()
+			SetOutcome(request, protocol.OutcomeAliasChanged)
 		case request.Read != nil && request.Read.Kind == protocol.ReadChanges:
 			request.SetReadResult(b.shards[request.Shard].readChanges(request.Read))
 		case request.Read != nil:
 			request.SetReadResult(b.shards[request.Shard].executeRead(request.Read))
 		default:
+			index := b.committed.FindIndexByShard(request.Shard)
 			for _, write := range request.Writes {
-				request.WriteResults = append(request.WriteResults, b.shards[request.Shard].executeWrite(&write, configuration))
+				result := protocol.WriteResult{Outcome: index.CheckWrite(&write)}
+				if result.Outcome == protocol.OutcomeOK {
+					result = b.shards[request.Shard].executeWrite(&write, configuration)
+				} else if result.Outcome == protocol.OutcomeAliasChanged {
+					b.publishState()
+				}
+				request.WriteResults = append(request.WriteResults, result)
 			}
 		}
 	}

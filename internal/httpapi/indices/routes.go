@@ -40,6 +40,8 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 			Role: rest.RoleRead, AuthorizesIndices: true, Parameters: describe, Handle: h.newDescriptionHandler(describeSettings)},
 		{Name: "indices.put_settings", Methods: put, Paths: []string{"/_settings", "/{index}/_settings"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
 			Parameters: slices.Concat(change, []string{"preserve_existing", "flat_settings"}), MaxBodySize: rest.MaxQueryBodySize, AuthorizeURL: catalog.AuthorizeExpression, Handle: h.handlePutSettings},
+		{Name: "indices.add_block", Methods: put, Paths: []string{"/{index}/_block/{block}"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
+			Parameters: change, Handle: h.handleAddBlock},
 		{Name: "indices.refresh", Methods: []string{http.MethodGet, http.MethodPost}, Paths: []string{"/_refresh", "/{index}/_refresh"},
 			Role: rest.RoleRead, AuthorizesIndices: true, Parameters: catalog.ExpansionParameters, Handle: h.handleRefresh},
 
