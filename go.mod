@@ -36,6 +36,7 @@ require (
 	github.com/kballard/go-shellquote v0.0.0-20180428030007-95032a82bc51
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/netresearch/go-cron v0.15.1
+	github.com/tidwall/btree v1.8.2
 	golang.org/x/mod v0.44.0
 	gopkg.in/ini.v1 v1.67.3
 )

@@ -190,6 +190,7 @@ func generateTuning(random *rand.Rand) tuning {
 		maxBoundedSearchSize: choose(1<<10, 512<<10), maxBoundedKeysSize: choose(1<<10, 4<<20), maxLookupSourceSize: choose(1<<10, 4<<20),
 		maxCandidateSourceSize: choose(1<<10, 4<<20), keysPerGoroutine: choose(1, 128), maxTotalHelperCount: int64(choose(1, 64)),
 		minKeyRangeSize: int64(choose(1<<10, 1<<20)), flushStepSize: int64(choose(16<<10, 256<<10)),
+		maxUncountedLength: choose(1, 64), maxCountedHistoryCount: choose(1, 128), maxIndexedKeyCount: choose(1, 512),
 		minResultChunkSize: choose(1, 2<<10), maxResultChunkSize: choose(2<<10, 64<<10),
 		maxKeyRangeCount: int64(choose(1, 64)), flushRoundsPerLimit: int64(choose(1, 16)), maxFlushWriterCount: choose(1, 8),
 		maxGoroutineCount: choose(1, 8), maxHelperCount: int64(choose(1, 24)),

@@ -8,16 +8,20 @@ import (
 )
 
 func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mode readMode) ([]protocol.Document, uint64, error) {
-	var routingPrefix protocol.Key
 	if len(read.Routing) > protocol.MaxRoutingLength {
 		_, err := e.getDocumentCount(copyID)
 		return nil, 0, err
 	} else if read.Routing != "" {
-		routingPrefix = protocol.NewRoutingPrefix(read.Routing)
+		return e.searchHistory(copyID, read, mode)
 	} else if !read.ScansShard() {
 		documentCount, err := e.getDocumentCount(copyID)
 		return nil, documentCount, err
 	}
+	return e.searchAllRecords(copyID, read, mode, "")
+}
+
+// searchAllRecords visits every key with routingPrefix, which can be empty.
+func (e *Engine) searchAllRecords(copyID protocol.CopyID, read *protocol.Read, mode readMode, routingPrefix protocol.Key) ([]protocol.Document, uint64, error) {
 	v, err := e.openView(copyID, routingPrefix)
 	if err != nil {
 		return nil, 0, err
@@ -26,24 +30,47 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 	if mode.isBounded && v.countBufferedRecords()*documentOverheadSize > e.options.maxBoundedSearchSize {
 		return nil, 0, ErrNeedsScan // The scan would first sort all of these records.
 	}
-	v.tables.IsMemoryOnly, v.tables.IsBounded = mode.isMemoryOnly, mode.isBounded
+	return searchScan{read: read, mode: mode}.collectHits(&v)
+}
+
+// searchScan is one pass of a search over a view.
+type searchScan struct {
+	read *protocol.Read
+	mode readMode
+	// endsWithPage is set if the view starts at the search's cursor and has its order.
+	endsWithPage bool
+	// maxRecordCount, unless zero, is the number of documents and tombstones above which the scan ends with errLongHistory.
+	maxRecordCount int
+	// tally, unless nil, gets every document.
+	tally *historyTally
+}
+
+func (s searchScan) collectHits(v *view) (hits []protocol.Document, matchCount uint64, err error) {
+	e, read := v.engine, s.read
+	v.tables.IsMemoryOnly, v.tables.IsBounded = s.mode.isMemoryOnly, s.mode.isBounded
 	var sortedIDs []string
 	if len(read.IDs) > 0 {
 		sortedIDs = slices.Sorted(slices.Values(read.IDs))
 	}
 	collector := hitCollector{read: read, memory: *e.newResultArena(), maxCopiedSize: e.options.maxCandidateSourceSize}
-	var totalCount uint64
-	visitedSize := 0
+	var stopError error
+	visitedSize, recordCount := 0, 0
 	// A large source is loaded only once its document is known to be a hit.
 	skipSource := func(_ *protocol.Document, sourceSize int) bool {
 		visitedSize += sourceSize
 		return false
 	}
 	err = v.scanDocuments("", skipSource, func(document *protocol.Document, _ []byte) bool {
-		if mode.isBounded {
-			if visitedSize += getDocumentSize(document); visitedSize > e.options.maxBoundedSearchSize {
-				return false
-			}
+		visitedSize, recordCount = visitedSize+getDocumentSize(document), recordCount+1
+		isLarge := visitedSize > e.options.maxBoundedSearchSize
+		if s.maxRecordCount > 0 && (recordCount > s.maxRecordCount || isLarge && recordCount > int(read.Limit)) {
+			stopError = errLongHistory
+			return false
+		} else if s.mode.isBounded && isLarge {
+			stopError = ErrNeedsScan
+			return false
+		} else if s.tally != nil {
+			s.tally.addDocument(document)
 		}
 		if !document.IsLive || read.Routing != "" && !document.HasRouting {
 			return true
@@ -51,17 +78,21 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		if _, isListed := slices.BinarySearch(sortedIDs, document.Key.GetID()); sortedIDs != nil && !isListed {
 			return true
 		}
-		totalCount++
+		matchCount++
 		collector.addMatch(document, v.tables.IsImmutable())
-		return collector.keySize <= maxResultSizeWithKeys
+		if collector.keySize > maxResultSizeWithKeys {
+			stopError = errResultTooLarge
+		}
+		return stopError == nil && (!s.endsWithPage || matchCount < uint64(read.Limit))
 	})
-	if err == nil && mode.isBounded && visitedSize > e.options.maxBoundedSearchSize {
-		err = ErrNeedsScan
-	} else if err == nil {
-		collector.truncateHits()
-		err = collector.loadSources(&v)
+	if err = cmp.Or(err, stopError); err != nil {
+		return nil, 0, err
+	} else if v.lastKey != "" && matchCount < uint64(read.Limit) {
+		return nil, 0, errShortPage
 	}
-	return collector.hits, totalCount, err
+	collector.truncateHits()
+	err = collector.loadSources(v)
+	return collector.hits, matchCount, err
 }
 
 func (e *Engine) getDocumentCount(copyID protocol.CopyID) (uint64, error) {

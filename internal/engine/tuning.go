@@ -10,6 +10,11 @@ type tuning struct {
 	storage.Tuning
 	// maxBoundedSearchSize is the size of the documents and tombstones that a bounded search may visit.
 	maxBoundedSearchSize int
+	// A search counts a history itself if that has at most maxUncountedLength records more than the page. A copy
+	// keeps the counts of maxCountedHistoryCount longer ones.
+	maxUncountedLength, maxCountedHistoryCount int
+	// maxIndexedKeyCount bounds the keys that a search adds to a write buffer's index while it holds the copy's mutex.
+	maxIndexedKeyCount int
 	// maxBoundedKeysSize is the size of the documents that a bounded read by keys may visit. Few larger reads run at once,
 	// which bounds their memory, and they expire in their queue.
 	maxBoundedKeysSize int
@@ -40,6 +45,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	Tuning:               storage.DefaultTuning,
 	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 512 << 10, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
+	maxUncountedLength: 64, maxCountedHistoryCount: 128, maxIndexedKeyCount: 512,
 	minResultChunkSize: 2 << 10, maxResultChunkSize: 64 << 10, bufferChunkSizes: writebuffer.ChunkSizes{Min: 1 << 10, Max: 128 << 10},
 	keysPerGoroutine: 128, maxGoroutineCount: 8, maxHelperCount: 24, maxTotalHelperCount: 64,
 	minKeyRangeSize: 32 << 20, maxKeyRangeCount: 64, flushRoundsPerLimit: 16, maxFlushWriterCount: 8, flushStepSize: 256 << 10,

@@ -23,6 +23,11 @@ type view struct {
 	buffers    []bufferedRun
 	pinnedSize int64
 	tables     *storage.View
+	// The view of a page has the records of pageRange, and its buffers are sorted in that direction. It ends
+	// with lastKey, unless that is empty.
+	isPage    bool
+	pageRange storage.Range
+	lastKey   protocol.Key
 }
 
 // bufferedRun has a write buffer's records of the entries through lastSeqNo.
@@ -105,9 +110,12 @@ func (v *view) sortBuffers(after protocol.Key) {
 }
 
 // scanDocuments visits the visible documents and tombstones whose key exceeds after, in key order.
-// after must be empty for a view of one routing value. A later scan of the same view must not use a
+// after must be empty for a view of one routing value or page. A later scan of the same view must not use a
 // lower bound.
 func (v *view) scanDocuments(after protocol.Key, needsSource sourceSelector, visit recordVisitor) error {
+	if v.isPage {
+		return v.mergeRecords(v.tables, v.pageRange, needsSource, visit)
+	}
 	v.sortBuffers(after)
 	return v.mergeRecords(v.tables, storage.Range{After: after}, needsSource, visit)
 }
@@ -119,8 +127,13 @@ func (v *view) mergeRecords(tables *storage.View, selected storage.Range, needsS
 		document    protocol.Document
 		visitError  error
 		visitCount  int
+		skippedSize int
 		isStopped   bool
 		visitRecord = func(key protocol.Key, value []byte, large *storage.LargeValue) {
+			if v.lastKey != "" && selected.IsBefore(v.lastKey, key) {
+				isStopped = true
+				return
+			}
 			if visitCount++; visitCount%cancellationInterval == 0 {
 				_, visitError = v.engine.getDocumentCount(v.copyID)
 			}
@@ -128,7 +141,11 @@ func (v *view) mergeRecords(tables *storage.View, selected storage.Range, needsS
 				document, visitError = storage.DecodeValue(key, value)
 			}
 			switch {
-			case visitError != nil || !v.state.IsVisible(document.SeqNo, document.IsLive):
+			case visitError != nil:
+			case !v.state.IsVisible(document.SeqNo, document.IsLive):
+				if skippedSize += getDocumentSize(&document); tables.IsBounded && skippedSize > v.engine.options.maxBoundedSearchSize {
+					visitError = ErrNeedsScan
+				}
 			case large == nil:
 				isStopped = !visit(&document, value)
 			case !needsSource(&document, getSourceSize(&document, value, large)):
@@ -140,10 +157,10 @@ func (v *view) mergeRecords(tables *storage.View, selected storage.Range, needsS
 			isStopped = isStopped || visitError != nil
 		}
 	)
-	buffered := newBufferCursor(v.buffers, selected.After)
+	buffered := v.newBufferCursor(selected)
 	visitStored := func(key protocol.Key, value []byte, large *storage.LargeValue) bool {
 		isShadowed := false
-		for ; !isStopped && buffered.key != "" && buffered.key <= key; buffered.advanceCursor() {
+		for ; !isStopped && buffered.key != "" && !selected.IsBefore(key, buffered.key); buffered.advanceCursor() {
 			isShadowed = buffered.key == key
 			visitRecord(buffered.key, buffered.value, nil)
 		}
@@ -156,7 +173,7 @@ func (v *view) mergeRecords(tables *storage.View, selected storage.Range, needsS
 	if v.routingPrefix == "" {
 		err = tables.Scan(selected, visitStored)
 	} else {
-		err = tables.ScanRouting(v.routingPrefix, visitStored)
+		err = tables.ScanRouting(v.routingPrefix, selected, visitStored)
 	}
 	if err == nil {
 		for ; !isStopped && buffered.key != ""; buffered.advanceCursor() {
@@ -182,7 +199,8 @@ func useLargeSource(tables *storage.View, document *protocol.Document, value []b
 
 // bufferCursor merges sorted buffers. For equal keys the last buffer takes precedence.
 type bufferCursor struct {
-	buffers []bufferPosition
+	buffers  []bufferPosition
+	selected storage.Range
 	// key is empty after the last record.
 	key   protocol.Key
 	value []byte
@@ -193,11 +211,11 @@ type bufferPosition struct {
 	index   int
 }
 
-func newBufferCursor(buffers []bufferedRun, after protocol.Key) bufferCursor {
-	c := bufferCursor{buffers: make([]bufferPosition, len(buffers))}
-	for i, buffer := range buffers {
-		if c.buffers[i].records = buffer.Records; after != "" {
-			c.buffers[i].records = buffer.SkipThrough(after)
+func (v *view) newBufferCursor(selected storage.Range) bufferCursor {
+	c := bufferCursor{buffers: make([]bufferPosition, len(v.buffers)), selected: selected}
+	for i, buffer := range v.buffers {
+		if c.buffers[i].records = buffer.Records; selected.After != "" && !v.isPage {
+			c.buffers[i].records = buffer.SkipThrough(selected.After)
 		}
 	}
 	c.advanceCursor()
@@ -210,7 +228,7 @@ func (c *bufferCursor) advanceCursor() {
 	for i := range c.buffers {
 		for buffer := &c.buffers[i]; buffer.index < buffer.records.GetCount(); buffer.index++ {
 			if key, value := buffer.records.GetRecord(buffer.index); key != previousKey {
-				if c.key == "" || key <= c.key {
+				if c.key == "" || !c.selected.IsBefore(c.key, key) {
 					c.key, c.value = key, value
 				}
 				break

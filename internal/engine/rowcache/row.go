@@ -34,6 +34,12 @@ func (r Row) VisitRecords(visit func(protocol.Key, []byte) bool) bool {
 	return true
 }
 
+// HasRecords reports whether AppendRecord has been called.
+func (r Row) HasRecords() bool {
+	_, records := r.cutField()
+	return len(records) > 0
+}
+
 func (r Row) getKey() protocol.Key {
 	key, _ := r.cutField()
 	return protocol.ViewKey(key)

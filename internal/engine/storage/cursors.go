@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"strings"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
@@ -9,10 +10,11 @@ import (
 
 // cursorMerger merges the cursors of several runs. It keeps its memory for the next merge.
 type cursorMerger struct {
-	// heap is a binary heap by key, and then by descending runIndex.
-	heap       []mergedCursor
-	visitedKey []byte
-	err        error
+	// heap is a binary heap by key in the merge's direction, and then by descending runIndex.
+	heap         []mergedCursor
+	isDescending bool
+	visitedKey   []byte
+	err          error
 }
 
 type mergedCursor struct {
@@ -23,8 +25,12 @@ type mergedCursor struct {
 	runIndex int
 }
 
-func (c *mergedCursor) isBefore(other *mergedCursor) bool {
-	return c.key < other.key || c.key == other.key && c.runIndex > other.runIndex
+func (m *cursorMerger) isBefore(leftIndex, rightIndex int) bool {
+	left, right := &m.heap[leftIndex], &m.heap[rightIndex]
+	if order := strings.Compare(string(left.key), string(right.key)); order != 0 {
+		return order < 0 != m.isDescending
+	}
+	return left.runIndex > right.runIndex
 }
 
 // addCursor takes ownership of a cursor whose seek returned isValid.
@@ -54,7 +60,7 @@ func (m *cursorMerger) visitRecords(visit Visitor) error {
 		err = cmp.Or(err, c.Close())
 	}
 	clear(m.heap)
-	m.heap, m.err = m.heap[:0], nil
+	m.heap, m.err, m.isDescending = m.heap[:0], nil, false
 	return ClassifyReadError(err)
 }
 
@@ -70,10 +76,10 @@ func (m *cursorMerger) advanceFirst() {
 
 func (m *cursorMerger) siftDown(index int) {
 	for child := 2*index + 1; child < len(m.heap); index, child = child, 2*child+1 {
-		if child+1 < len(m.heap) && m.heap[child+1].isBefore(&m.heap[child]) {
+		if child+1 < len(m.heap) && m.isBefore(child+1, child) {
 			child++
 		}
-		if !m.heap[child].isBefore(&m.heap[index]) {
+		if !m.isBefore(child, index) {
 			return
 		}
 		m.heap[index], m.heap[child] = m.heap[child], m.heap[index]

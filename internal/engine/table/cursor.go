@@ -44,11 +44,17 @@ type Cursor struct {
 	decodedTable     *Table
 	decodedSeparator []byte
 	err              error
+
+	// After SeekBefore, tables has only the current table, which follows earlierTables.
+	isDescending  bool
+	earlierTables []*Table
+	reversed      reversedChunk
 }
 
 // Open prepares the cursor for Seek.
 func (c *Cursor) Open(tables []*Table, selection Selection) {
 	c.tables, c.selection, c.separator, c.remainder, c.err = tables, selection, c.separator[:0], nil, nil
+	c.isDescending = false
 }
 
 // GetRecord returns the current record, which is valid until the next Seek or Next. If large is not nil,
@@ -79,6 +85,9 @@ func (c *Cursor) Seek(start protocol.Key) bool {
 
 // Next moves to the next record, and reports whether there is one.
 func (c *Cursor) Next() bool {
+	if c.isDescending {
+		return c.retreatRecord() && c.hasPrefix(c.key)
+	}
 	return c.advanceRecord() && c.hasPrefix(c.key)
 }
 
@@ -200,13 +209,14 @@ func (c *Cursor) closeTable() {
 // Close releases the cursor's file, and returns the error that ended it, if any. The current record stays valid.
 func (c *Cursor) Close() error {
 	c.closeTable()
-	c.tables = nil
+	c.tables, c.earlierTables = nil, nil
 	return c.err
 }
 
 // ReleaseRecord ends the validity of a closed cursor's record, and keeps only a buffer that small records need.
 func (c *Cursor) ReleaseRecord() {
-	c.value, c.remainder, c.large = nil, nil, nil
+	c.value, c.remainder, c.large, c.reversed.large = nil, nil, nil, nil
+	clear(c.reversed.records)
 	if c.decodedTable != nil && cap(c.chunk) > 6*c.decodedTable.cache.limits.ChunkSize {
 		c.chunk, c.decodedTable = nil, nil
 	}

@@ -6,6 +6,7 @@ package writebuffer
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -41,6 +42,8 @@ type ChunkSizes struct{ Min, Max int }
 // A nil *Buffer is empty.
 type Buffer struct {
 	ChunkSizes ChunkSizes
+	// Derived belongs to the caller, for data that it derives from the records and that must be freed with them.
+	Derived atomic.Value
 
 	chunks arena
 	// chunkOffset is the number of used bytes in the last chunk.
@@ -53,7 +56,8 @@ type Buffer struct {
 	previousInRouting []uint32
 	byKey, byRouting  hashIndex
 	// keyOrder has the indices of a prefix of addresses, sorted by key. Only Records.SortAll fills it.
-	keyOrder atomic.Pointer[[]uint32]
+	keyOrder      atomic.Pointer[[]uint32]
+	routingOrders routingOrders
 }
 
 // GetSize returns the buffer's approximate memory size in bytes.
@@ -108,15 +112,24 @@ func (b *Buffer) SelectAll() Records {
 
 // SelectRouting returns the latest record of every key that has this routing prefix.
 func (b *Buffer) SelectRouting(prefix protocol.Key) Records {
+	records, _ := b.selectRouting(prefix, math.MaxInt)
+	return records
+}
+
+// selectRouting returns no records if more than maxCount keys have the hash of prefix.
+func (b *Buffer) selectRouting(prefix protocol.Key, maxCount int) (records Records, isComplete bool) {
 	if b == nil || len(b.addresses) == 0 {
-		return Records{}
+		return Records{}, true
 	}
-	records := Records{chunks: b.chunks}
+	records.chunks = b.chunks
 	keyNumber := b.findRoutingSlot(computeHash(prefix)).keyNumber
 	if keyNumber != 0 {
 		records.addresses = make([]address, 0, 16)
 	}
 	for ; keyNumber != 0; keyNumber = b.previousInRouting[keyNumber-1] {
+		if len(records.addresses) == maxCount {
+			return Records{}, false
+		}
 		records.addresses = append(records.addresses, b.addresses[keyNumber-1])
 	}
 	records.PrefetchRecords(0)
@@ -124,7 +137,7 @@ func (b *Buffer) SelectRouting(prefix protocol.Key) Records {
 		return records.getKey(at).GetRoutingPrefix() != prefix
 	})
 	slices.Reverse(records.addresses) // Insertion order is usually close to id order.
-	return records
+	return records, true
 }
 
 func (b *Buffer) appendRecord(key protocol.Key, header, body []byte) address {
