@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/channels"
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
 
@@ -19,7 +20,16 @@ type inputs struct {
 	functions []func(*dataplane.Plane)
 }
 
+// messageBuffers holds the buffers of dataplane.ReceiveFrame.
+var messageBuffers = sync.Pool{New: func() any { return &protocol.Frame{} }}
+
+// reset must follow the Flush of the iteration.
 func (i *inputs) reset() {
+	for index := range i.Frames {
+		if messages := i.Frames[index].Messages; messages != nil {
+			messageBuffers.Put(messages)
+		}
+	}
 	clear(i.functions)
 	clear(i.Frames)
 	clear(i.Jobs)

@@ -78,9 +78,9 @@ func (l *eventLoop) runIteration() time.Duration {
 	for _, function := range l.taken.functions {
 		function(l.plane)
 	}
-	l.taken.reset()
 	l.plane.Tick()
 	wakeTime, defersRequests := l.plane.Flush()
+	l.taken.reset()
 	l.observer.endIteration()
 	if defersRequests {
 		l.inbox.deferRequests()

@@ -61,6 +61,7 @@ type Options struct {
 func (o *Options) getPlaneOptions() dataplane.Options {
 	options := dataplane.NewDefaultOptions()
 	options.FlowControl.MaxBatchInterval, options.FlowControl.TargetLatency = o.MaxBatchInterval, o.MaxQueueDelay
+	options.StripeCount = stripesPerThread * getLoopThreadCount()
 	host := &options.Replication
 	host.FailureTimeout, host.TombstoneRetention = o.FailureTimeout, o.TombstoneRetention
 	host.MinPartitionSize = uint64(o.MinPartitionSize)

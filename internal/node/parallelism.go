@@ -22,6 +22,8 @@ const (
 	highUtilization = 0.85
 	lowUtilization  = 0.6
 	shrinkDelay     = 500 * time.Millisecond
+	// The event loop uses its threads in bursts, which the CPU usage does not show.
+	maxThreadWaitShare = 0.25
 	// Threads serve larger batches of reads the busier they are. So a node that only reads adds one
 	// only above saturatedUtilization, averaged over about usageSmoothing samples, or once the mean
 	// request latency has exceeded maxBatchingLatency for highLatencyDelay, which is two samples.
@@ -45,8 +47,8 @@ const (
 type loadMonitor struct {
 	isSingleThreaded atomic.Bool
 	// The others cover the time since the last sample.
-	hasSyncedLog, hasReadDisk atomic.Bool
-	requestCount, latencySum  atomic.Int64
+	hasSyncedLog, hasReadDisk                atomic.Bool
+	requestCount, latencySum, threadWaitTime atomic.Int64
 }
 
 func (m *loadMonitor) observeLatency(latency time.Duration) {
@@ -61,6 +63,8 @@ type loadSample struct {
 	hasSyncedLog, hasReadDisk bool
 	// backgroundCount is the number of running flushes, compactions and scans of whole copies.
 	backgroundCount int
+	// threadWaitShare is the share of the time for which the event loop could have used more threads.
+	threadWaitShare float64
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool
 }
@@ -91,7 +95,8 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 		p.attemptTime, p.failedAttemptCount = time.Time{}, 0
 	}
 	switch {
-	case sample.coreUsage > highUtilization*threadCount && (!prefersBatching || p.averageUsage > saturatedUtilization*threadCount):
+	case sample.threadWaitShare > maxThreadWaitShare && !prefersBatching,
+		sample.coreUsage > highUtilization*threadCount && (!prefersBatching || p.averageUsage > saturatedUtilization*threadCount):
 		p.current, p.neededTime, p.busyTime = p.current+max(1, p.current/2), sample.time, sample.time
 		if !p.attemptTime.IsZero() {
 			p.attemptTime, p.failedAttemptCount = time.Time{}, min(p.failedAttemptCount+1, maxFailedAttemptCount)
@@ -99,7 +104,7 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 	case p.current > minimum && sample.time.Sub(p.busyTime) >= shrinkDelay<<p.failedAttemptCount:
 		p.current, p.attemptTime, p.busyTime = p.current-1, sample.time, sample.time
 		p.averageUsage = min(p.averageUsage, highUtilization*float64(p.current))
-	case sample.coreUsage > lowUtilization*(threadCount-1):
+	case sample.coreUsage > lowUtilization*(threadCount-1) || sample.threadWaitShare > maxThreadWaitShare/2:
 		p.neededTime = sample.time
 	case sample.time.Sub(p.neededTime) >= shrinkDelay:
 		p.current, p.neededTime = p.current-1, sample.time
@@ -141,7 +146,7 @@ func (m *loadMonitor) adaptParallelism(ctx context.Context, countBackgroundJobs 
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
 			hasSyncedLog: m.hasSyncedLog.Swap(false), hasReadDisk: m.hasReadDisk.Swap(false),
-			backgroundCount: countBackgroundJobs(),
+			backgroundCount: countBackgroundJobs(), threadWaitShare: float64(m.threadWaitTime.Swap(0)) / float64(sampleTime.Sub(previousTime)),
 		}
 		sample.hasLowLatency = m.latencySum.Swap(0) < m.requestCount.Swap(0)*int64(maxBatchingLatency)
 		interval = busySampleInterval

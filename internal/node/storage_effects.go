@@ -14,7 +14,7 @@ import (
 	"syncset/internal/engine"
 )
 
-// These methods implement dataplane.Storage and iterationObserver. They run on the event loop.
+// These methods implement dataplane.Storage and iterationObserver. They run on the event loop, or in its tasks.
 
 type pendingSync struct {
 	batch     uint64
@@ -37,6 +37,7 @@ func (s *storage) isLogBacklogged() bool {
 
 func (s *storage) endIteration() {
 	s.workers.dispatchJobs()
+	s.workers.cachedKeyCount.Store(0)
 	s.health.iterationStart.Store(0)
 }
 
@@ -46,15 +47,26 @@ func (s *storage) observeSync(batch uint64) {
 	s.options.Recorder.ObserveFsync(duration)
 }
 
-func (s *storage) RunCachedJobs(host *replication.CopyManager) bool {
-	return s.workers.runCachedJobs(host)
+func (s *storage) RunTasks(taskCount int, runTask func(index int)) {
+	forkJoin{getLoopThreadCount(), minWorkPerThread, &s.load.threadWaitTime}.runTasks(taskCount, runTask)
+}
+
+func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
+	switch job := job.(type) {
+	case *replication.LookupJob:
+		return !job.NeedsMerge && s.workers.runCachedJob(job, len(job.Writes))
+	case *replication.ReadJob:
+		return job.Read.Query == nil && !job.IsScan && s.workers.runCachedJob(job, max(1, len(job.Read.Keys)))
+	}
+	return false
 }
 
 func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	if state := s.states.GetState(); state == nil || !hasOtherCopies(state.GetShard(shard)) {
-		s.log.RequireMarker()
+		s.log.AppendWithMarker(shard, copyID, entries, committed)
+	} else {
+		s.log.Append(shard, copyID, entries, committed)
 	}
-	s.log.Append(shard, copyID, entries, committed)
 }
 
 // hasOtherCopies reports whether a write to shard, which may be nil, will survive a disk that reverts a synced batch.

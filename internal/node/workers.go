@@ -27,7 +27,7 @@ const (
 	pressurePollInterval = 5 * time.Millisecond
 	// maxTaskKeyCount ends a task, so that a burst of jobs is spread over workers.
 	maxTaskKeyCount = 32
-	// maxCachedKeyCount bounds the work that one iteration of the event loop does itself.
+	// maxCachedKeyCount bounds the work that one iteration of the event loop does itself, per thread.
 	maxCachedKeyCount = 256
 	// A job is slow if it takes longer than slowJobDuration plus slowKeyDuration per key, which
 	// suggests a disk read. It counts as much as slowJobPenalty fast ones.
@@ -47,10 +47,10 @@ type workerPool struct {
 	points, largeReads, scans, logReads, merges *workQueue
 	queries, largeQueries                       *workQueue
 	// task collects small jobs, which then share one wake-up in each direction.
-	task           []replication.Job
-	taskKeyCount   int
-	cachedJobs     []replication.Job
-	cachedKeyCount int
+	task         []replication.Job
+	taskKeyCount int
+	// cachedKeyCount counts the keys that the running iteration has offered to runCachedJob.
+	cachedKeyCount atomic.Int64
 	// slowScore is high while point jobs read tables from the disk rather than from the page cache.
 	slowScore atomic.Int32
 }
@@ -69,14 +69,9 @@ func (o *Options) getLargeReadWorkerCount() int {
 }
 
 func (p *workerPool) queuePointJob(job replication.Job, keyCount int) {
-	if keyCount < maxTaskKeyCount && p.cachedKeyCount < maxCachedKeyCount {
-		p.cachedJobs, p.cachedKeyCount = append(p.cachedJobs, job), p.cachedKeyCount+keyCount
-	} else {
-		p.addToTask(job, keyCount)
+	if !p.isCacheWarm() {
+		keyCount = max(keyCount, maxTaskKeyCount/4)
 	}
-}
-
-func (p *workerPool) addToTask(job replication.Job, keyCount int) {
 	p.task = append(p.task, job)
 	p.taskKeyCount += keyCount
 	if p.taskKeyCount >= maxTaskKeyCount {
@@ -88,25 +83,13 @@ func (p *workerPool) isCacheWarm() bool {
 	return p.slowScore.Load() < maxSlowScore/4
 }
 
-// runCachedJobs runs small jobs on the event loop, which costs less than a worker's wake-up: those that
-// need no table, and the others while the page cache answers them. It reports whether there were any.
-func (p *workerPool) runCachedJobs(host *replication.CopyManager) bool {
-	jobs := p.cachedJobs
-	for _, job := range jobs {
-		if !p.executeInMemory(job) {
-			if !p.isCacheWarm() {
-				p.addToTask(job, maxTaskKeyCount/4)
-				continue
-			}
-			if !p.executeJob(job) {
-				continue
-			}
-		}
-		host.HandleJobDone(job)
+// runCachedJob runs a small job within the iteration, which costs less than a worker's wake-up: one that
+// needs no table, and any other while the page cache answers them. It is safe for concurrent use.
+func (p *workerPool) runCachedJob(job replication.Job, keyCount int) (isDone bool) {
+	if keyCount >= maxTaskKeyCount || p.cachedKeyCount.Add(int64(keyCount)) > int64(maxCachedKeyCount*getLoopThreadCount()) {
+		return false
 	}
-	clear(jobs)
-	p.cachedJobs, p.cachedKeyCount = jobs[:0], 0
-	return len(jobs) > 0
+	return p.executeInMemory(job) || p.isCacheWarm() && p.executeBounded(job)
 }
 
 // executeInMemory reports whether it completed a point job without reading a table.
@@ -141,16 +124,23 @@ func (p *workerPool) dispatchJobs() {
 	}
 }
 
-// executeJob ignores the engine's errors beyond failing the job: it reports damage by itself, and
-// otherwise the copy was dropped. It passes a lookup that needs large documents to the few merge workers.
+// executeJob passes a lookup that needs large documents to the few merge workers.
 func (p *workerPool) executeJob(job replication.Job) (isDone bool) {
+	if isDone = p.executeBounded(job); !isDone {
+		p.merges.submit(job)
+	}
+	return isDone
+}
+
+// executeBounded gives up on a lookup that needs large documents. It ignores the engine's errors beyond failing
+// the job: the engine reports damage by itself, and otherwise the copy was dropped.
+func (p *workerPool) executeBounded(job replication.Job) (isDone bool) {
 	startTime := time.Now()
 	var err error
 	switch job := job.(type) {
 	case *replication.LookupJob:
 		job.Documents, err = p.engine.LookupBounded(job.Copy, job.Writes)
 		if errors.Is(err, engine.ErrNeedsScan) {
-			p.merges.submit(job)
 			return false
 		}
 		p.scoreJob(startTime, len(job.Writes))

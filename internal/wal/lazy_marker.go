@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"syncset/internal/channels"
+	"syncset/internal/core/protocol"
 )
 
 // lazyMarkerDelay separates a batch's fdatasync from the start of its marker's write, which should end within 100 ms.
@@ -17,7 +18,7 @@ type lazyMarker struct {
 	// syncedPosition has the active segment's sequence number in its high half, and its synced size in the low half.
 	syncedPosition atomic.Uint64
 	wakeup, done   chan struct{}
-	// isSuspended belongs to the writer goroutine. It means that RequireMarker preceded the running batch.
+	// isSuspended belongs to the writer goroutine. It means that the running batch has a record of AppendWithMarker.
 	isSuspended bool
 }
 
@@ -27,12 +28,13 @@ func (l *Log) EnableLazyMarker() {
 	l.lazyMarker.isEnabled.Store(true)
 }
 
-// RequireMarker makes the next Append's batch wait for its sync marker. It is for entries that no other log has.
+// AppendWithMarker is an Append whose batch waits for its sync marker. It is for entries that no other log has.
 // It never blocks.
-func (l *Log) RequireMarker() {
+func (l *Log) AppendWithMarker(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.markedRecordNumber = l.appendedRecordCount + 1
+	l.appendLocked(shard, copyID, entries, committed)
 }
 
 // appendBatch makes sealed records durable, and then writes or schedules the marker that proves it.

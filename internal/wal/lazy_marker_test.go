@@ -19,7 +19,7 @@ func TestRevertedBatchIsDamageOnceItHasAMarker(t *testing.T) {
 		"after 100 ms":          {isLazy: true, delay: 100 * time.Millisecond},
 		"after Close":           {isLazy: true, isClosed: true},
 		"first batch":           {isLazy: true, isFirstBatch: true},
-		"RequireMarker":         {isLazy: true, requiresMarker: true},
+		"AppendWithMarker":      {isLazy: true, requiresMarker: true},
 		"without a lazy marker": {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,9 +36,10 @@ func TestRevertedBatchIsDamageOnceItHasAMarker(t *testing.T) {
 				path := listFiles(t, fileSystem, segmentSuffix)[0]
 				oldContent := slices.Clone(getFileData(t, fileSystem, path))
 				if test.requiresMarker {
-					log.RequireMarker()
+					log.AppendWithMarker(101, 1, newEntries(1, 1, 1, 1), 0)
+				} else {
+					log.appendEntries(1, 1, 1, 1)
 				}
-				log.appendEntries(1, 1, 1, 1)
 				log.syncLog()
 				time.Sleep(test.delay)
 				if test.isClosed {
@@ -64,8 +65,7 @@ func TestBatchWaitsForOneSync(t *testing.T) {
 		})))
 		options.SegmentSize, options.HasLazyMarker = initialSegmentSize, true
 		log := openFixture(t, options, nil)
-		log.RequireMarker() // It must not affect the later batches.
-		log.appendEntries(1, 1, 1, 1)
+		log.AppendWithMarker(101, 1, newEntries(1, 1, 1, 1), 0) // It must not affect the later batches.
 		log.syncLog()
 		syncCount.Store(0)
 		const batchCount = 10

@@ -170,6 +170,11 @@ type Log struct {
 func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.appendLocked(shard, copyID, entries, committed)
+}
+
+// appendLocked requires l.mutex.
+func (l *Log) appendLocked(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	state := l.copies[copyID]
 	if state == nil {
 		state = &copyState{truncationRecordNumber: l.appendedRecordCount + 1}

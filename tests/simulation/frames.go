@@ -74,15 +74,14 @@ func (p *nodeProcess) sendFrame(to protocol.NodeID, body any, encoded []byte, st
 		body = dataplane.ParseFrame(p.disk.nodeID, encoded)
 	}
 	p.sendToPeer(to, body, func(receiver *nodeProcess) {
-		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, nil, bytes.Clone(encoded))
+		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, nil, bytes.Clone(encoded), nil)
 		frame.State, frame.Grants = state, access.AllGrants
 		if !isInput {
 			return
 		}
 		receiver.spendCPUTime(receiver.getFrameCost(encoded), func() {
-			receiver.steppedFrame = &frame
+			receiver.queuedFrames = append(receiver.queuedFrames, &frame)
 			receiver.handleInputs(dataplane.Inputs{Frames: []dataplane.Frame{frame}}, nil)
-			receiver.steppedFrame = nil
 		})
 	})
 }
@@ -97,12 +96,13 @@ func (p *nodeProcess) sendToPeer(to protocol.NodeID, body any, handle func(recei
 	})
 }
 
-// isHandlingAppend reports whether the running Step has an Append of term for the copy.
+// isHandlingAppend reports whether the inputs of the running iteration have an Append of term for the copy.
 func (p *nodeProcess) isHandlingAppend(copyID protocol.CopyID, term uint64) bool {
-	return p.steppedFrame != nil && carriesMessages(p.steppedFrame) &&
-		slices.ContainsFunc(decodeMessages(p.steppedFrame.Payload, &protocol.Frame{}).Appends, func(message protocol.Append) bool {
+	return slices.ContainsFunc(p.queuedFrames, func(frame *dataplane.Frame) bool {
+		return carriesMessages(frame) && slices.ContainsFunc(frame.Messages.Appends, func(message protocol.Append) bool {
 			return message.Copy == copyID && message.Term == term
 		})
+	})
 }
 
 func (p *nodeProcess) Disconnect(peer protocol.NodeID) {

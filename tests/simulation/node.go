@@ -39,8 +39,10 @@ type nodeProcess struct {
 	incarnation uint64
 	client      controlClient
 	isStopping  bool
-	// steppedFrame is the input of the running Step, or nil.
-	steppedFrame *dataplane.Frame
+	// queuedFrames have arrived since the last Flush.
+	queuedFrames []*dataplane.Frame
+	// taskOffset rotates the order of RunTasks.
+	taskOffset int
 
 	// wakeTime is the earliest pending wake-up on the process's clock, or zero.
 	wakeTime                    time.Duration
@@ -65,12 +67,16 @@ func (n *node) replaceDisk() {
 	n.world.nodesByID[n.disk.nodeID] = n
 }
 
+// maxStripeCount is near the number of shards. Each process has its own count.
+const maxStripeCount = 4
+
 func (n *node) startNode() {
 	w := n.world
 	n.process = &process{scheduler: w.scheduler, clockOffset: w.drawDuration(time.Hour) - w.now}
 	p := &nodeProcess{process: n.process, world: w, node: n, disk: n.disk}
 	n.running = p
 	options := w.options.plane
+	options.StripeCount = 1 + int(uint64(n.process.clockOffset)%maxStripeCount)
 	options.OnAttempt = w.checker.recordAttempt
 	var storage dataplane.Storage
 	if !p.isGateway() {
@@ -141,6 +147,7 @@ func (p *nodeProcess) handleInputs(inputs dataplane.Inputs, otherInput func()) {
 
 func (p *nodeProcess) flushOutputs() {
 	p.isFlushScheduled = false
+	defer func() { p.queuedFrames = nil }()
 	p.plane.Tick()
 	if wakeTime, _ := p.plane.Flush(); p.wakeTime == 0 || wakeTime < p.wakeTime || p.wakeTime < p.getTime() {
 		p.wakeTime = wakeTime

@@ -142,8 +142,15 @@ func (p *nodeProcess) runJob(job replication.Job, copyID protocol.CopyID, execut
 	})
 }
 
-// RunCachedJobs finishes no job, because runJob covers short durations too.
-func (p *nodeProcess) RunCachedJobs(*replication.CopyManager) bool {
+func (p *nodeProcess) RunTasks(taskCount int, runTask func(index int)) {
+	p.taskOffset++
+	for index := range taskCount {
+		runTask((index + p.taskOffset) % taskCount)
+	}
+}
+
+// RunCachedJob finishes no job, because runJob covers short durations too.
+func (p *nodeProcess) RunCachedJob(replication.Job) bool {
 	return false
 }
 

@@ -38,8 +38,12 @@ func (p *Plane) startTiming(held *heldAttempt) {
 	}
 }
 
+func (p *Plane) isTimed(from protocol.NodeID, number uint64) bool {
+	return p.timedAttempt.gateway == from && p.timedAttempt.number == number
+}
+
 func (p *Plane) endTiming(to protocol.NodeID, number uint64) {
-	if p.timedAttempt.gateway == to && p.timedAttempt.number == number {
+	if p.isTimed(to, number) {
 		// The request takes a second round trip, between the gateway and this node.
 		p.batcher.ObserveLatency(2 * (p.now - p.timedAttempt.startTime))
 		p.timedAttempt.gateway = 0
@@ -78,23 +82,32 @@ func (e *effects) SendLogFetch(to protocol.NodeID, message *protocol.LogFetch) {
 
 func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
 	e.endTiming(to, message.Number)
-	documents := message.ReadResult.Documents
-	if to == e.nodeID && len(documents) > 0 {
+	if e.isLocalResult(to, message) {
 		// The result is immutable, and completing a read has no effect on the host.
 		e.forwarder.HandleAttemptReply(message)
 		return
 	}
 	// Only a read can be refused after its execution. Its sender retries it.
-	size := message.ReadResult.Query.GetSize()
-	for i := range documents {
-		size += len(documents[i].Key) + len(documents[i].Source)
+	readSize, writeSize := sumResultSizes(message)
+	if !e.CanSend(to, readSize) {
+		message, readSize = &protocol.AttemptReply{Origin: message.Origin, Number: message.Number, Status: protocol.AttemptUnavailable}, 0
 	}
-	if !e.CanSend(to, size) {
-		message = &protocol.AttemptReply{Origin: message.Origin, Number: message.Number, Status: protocol.AttemptUnavailable}
-		size = 0
+	e.appendMessage(e.prepareLink(to, FrameMessages, false), readSize+writeSize, message.AppendTo)
+}
+
+// isLocalResult reports whether message has documents for this node, which need no encoding.
+func (p *Plane) isLocalResult(to protocol.NodeID, message *protocol.AttemptReply) bool {
+	return to == p.nodeID && len(message.ReadResult.Documents) > 0
+}
+
+func sumResultSizes(message *protocol.AttemptReply) (readSize, writeSize int) {
+	readSize = message.ReadResult.Query.GetSize()
+	for i := range message.ReadResult.Documents {
+		document := &message.ReadResult.Documents[i]
+		readSize += len(document.Key) + len(document.Source)
 	}
 	for i := range message.WriteResults {
-		size += len(message.WriteResults[i].Source)
+		writeSize += len(message.WriteResults[i].Source)
 	}
-	e.appendMessage(e.prepareLink(to, FrameMessages, false), size, message.AppendTo)
+	return readSize, writeSize
 }

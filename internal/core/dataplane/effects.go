@@ -43,12 +43,14 @@ type Network interface {
 	GetQueuedSize(peer protocol.NodeID) int
 }
 
-// Storage holds a node's copies.
+// Storage holds a node's copies. The tasks of RunTasks call it concurrently, for different copies, except for SyncLog,
+// StartLookup, StartRead and the methods that create or drop a copy.
 type Storage interface {
 	replication.Storage
-	// RunCachedJobs may finish started jobs at once, through host.HandleJobDone. It reports whether any
-	// job was a candidate for that. Flush calls it, so that the results join the iteration's batch.
-	RunCachedJobs(host *replication.CopyManager) bool
+	// RunTasks calls runTask once for each index below taskCount, possibly concurrently, and returns after all calls.
+	RunTasks(taskCount int, runTask func(index int))
+	// RunCachedJob may fill in the results of a LookupJob or ReadJob at once, and reports whether it did. Otherwise the job is started.
+	RunCachedJob(job replication.Job) (isDone bool)
 }
 
 // effects implements the Effects interface of every machine in a Plane.
@@ -71,6 +73,8 @@ type Options struct {
 	MaxClockStep time.Duration
 	// A single request has at most MaxLiveOperationCount operations, and a batch at most the square of that.
 	MaxLiveOperationCount int
+	// StripeCount is the number of shares of the copies that can be flushed concurrently. Zero means 1.
+	StripeCount int
 	// OnAttempt, if not nil, sees each attempt before it is encoded. The simulator's checker uses it.
 	OnAttempt func(*protocol.Attempt)
 }

@@ -50,7 +50,9 @@ type Frame struct {
 	State *cluster.State
 	// Grants limits the attempts of a gateway, also if a node has relayed them.
 	Grants access.Grants
-	// malformation is why ReceiveFrame refused a gateway's attempts.
+	// Messages is the decoded Payload, or nil until decodeMessages.
+	Messages *protocol.Frame
+	// malformation is why the messages are refused.
 	malformation error
 }
 
@@ -74,8 +76,8 @@ func ParseFrame(from protocol.NodeID, encoded []byte) Frame {
 // Otherwise it has answered a ping or passed the frame on. It uses no Plane, so that a driver can call
 // it on any goroutine, and pings and relaying do not wait for an iteration.
 //
-// grants is nil unless the sender is a gateway.
-func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, encoded []byte) (frame Frame, isInput bool) {
+// grants is nil unless the sender is a gateway. buffer becomes Frame.Messages, if the frame has any, and may be nil.
+func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, encoded []byte, buffer *protocol.Frame) (frame Frame, isInput bool) {
 	if len(encoded) < frameHeaderSize {
 		return frame, false
 	}
@@ -85,7 +87,10 @@ func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, e
 		return frame, false
 	}
 	if grants != nil && frame.Kind <= FrameToRelay {
-		if frame.malformation = validateAttempts(frame.Payload); frame.malformation != nil {
+		if frame.decodeMessages(buffer); frame.malformation == nil {
+			frame.malformation = validateAttempts(frame.Messages.Attempts)
+		}
+		if frame.malformation != nil {
 			return frame, true
 		}
 	}
@@ -97,7 +102,13 @@ func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, e
 			network.Send(frame.Argument, buildFrameWithGrants(&frame))
 		}
 	case FrameRelayedWithGrants:
-		return extractGrants(frame)
+		if frame, isInput = extractGrants(frame); isInput {
+			frame.decodeMessages(buffer)
+		}
+		return frame, isInput
+	case FrameMessages, FrameRequests, FrameRelayed:
+		frame.decodeMessages(buffer)
+		return frame, true
 	case FramePing:
 		network.Send(from, setFrameHeader(encoded, FramePong, frame.Argument))
 	case FrameProbe:
@@ -108,13 +119,26 @@ func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, e
 	return frame, false
 }
 
-func (p *Plane) handleFrame(frame *Frame) {
-	if frame.malformation != nil {
-		p.effects.ReportMalformedFrame(frame.From, frame.malformation)
+// decodeMessages has no effect the second time.
+func (f *Frame) decodeMessages(buffer *protocol.Frame) {
+	if f.Messages != nil {
 		return
 	}
+	if f.Messages = buffer; buffer == nil {
+		f.Messages = &protocol.Frame{}
+	}
+	f.malformation = f.Messages.Decode(f.Payload)
+}
+
+func (p *Plane) handleLocalFrame(payload []byte) {
+	frame := Frame{Payload: payload}
+	frame.decodeMessages(&p.localMessages)
+	p.handleMessages(p.nodeID, &frame)
+}
+
+func (p *Plane) handleFrame(frame *Frame) {
 	switch frame.Kind {
-	case FrameMessages, FrameRequests:
+	case FrameMessages, FrameRequests, FrameToRelay: // The last is an input only if it is malformed.
 		p.handlePeerMessages(frame.From, 0, frame)
 	case FrameRelayed:
 		p.handlePeerMessages(frame.Argument, frame.From, frame)
@@ -137,25 +161,25 @@ func (p *Plane) handleFrame(frame *Frame) {
 
 func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, frame *Frame) {
 	firstIndex := len(p.heldAttempts)
-	hasReplies := p.handleMessages(peer, frame.Payload)
+	hasReplies := p.handleMessages(peer, frame)
 	if protocol.IsGateway(peer) {
 		p.refuseForbiddenAttempts(p.heldAttempts[firstIndex:], frame.Grants)
 	}
 	p.linkMonitor.HandleFrame(peer, relay, hasReplies)
 }
 
-// handleMessages reports whether payload had a reply, which shows that the path works in both directions.
-func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies bool) {
-	messages := &p.decoded
-	if err := messages.Decode(payload); err != nil {
-		p.effects.ReportMalformedFrame(from, err)
+// handleMessages reports whether frame had a reply, which shows that the path works in both directions.
+func (p *Plane) handleMessages(from protocol.NodeID, frame *Frame) (hasReplies bool) {
+	if frame.decodeMessages(nil); frame.malformation != nil {
+		p.effects.ReportMalformedFrame(from, frame.malformation)
 		return false
 	}
+	messages := frame.Messages
 	if protocol.IsGateway(from) && !hasOnlyRequests(messages) {
 		p.effects.ReportMalformedFrame(from, errForbiddenForGateway)
 		return false
 	}
-	p.linkMonitor.AddLoad(len(messages.Attempts), len(payload))
+	p.linkMonitor.AddLoad(len(messages.Attempts), len(frame.Payload))
 	for i := range messages.Appends {
 		p.Copies.HandleAppend(from, &messages.Appends[i])
 	}

@@ -42,13 +42,11 @@ func hasOnlyRequests(messages *protocol.Frame) bool {
 		!slices.ContainsFunc(messages.CatalogProbes, func(probe protocol.CatalogProbe) bool { return probe.IsReply })
 }
 
-// validateAttempts repeats the checks of a gateway's HTTP server, on which a primary depends. It decodes payload a
-// second time, so that the JSON validation does not run on the event loop.
-func validateAttempts(payload []byte) error {
-	var messages protocol.Frame
-	err := messages.Decode(payload)
-	for i := 0; err == nil && i < len(messages.Attempts); i++ {
-		err = document.ValidateWrites(messages.Attempts[i].Writes)
+// validateAttempts repeats the checks of a gateway's HTTP server, on which a primary depends. It
+// precedes the event loop, which the JSON validation would delay.
+func validateAttempts(attempts []protocol.Attempt) (err error) {
+	for i := 0; err == nil && i < len(attempts); i++ {
+		err = document.ValidateWrites(attempts[i].Writes)
 	}
 	return err
 }

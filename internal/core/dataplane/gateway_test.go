@@ -28,7 +28,7 @@ func TestFramesThatSpeakForANodeAreDroppedFromAGateway(t *testing.T) {
 		"probe of a node":  buildProbe(2, 1, 3),
 	} {
 		node := newTestNodes(func(_, _ protocol.NodeID) bool { return false })[1]
-		if _, isInput := ReceiveFrame(node, testGatewayID, nil, encoded); isInput || node.queuedSize > 0 {
+		if _, isInput := ReceiveFrame(node, testGatewayID, nil, encoded, nil); isInput || node.queuedSize > 0 {
 			t.Errorf("%s: isInput=%t and %d bytes were sent, expected neither", name, isInput, node.queuedSize)
 		}
 	}

@@ -77,11 +77,18 @@ func (p *Plane) appendMessage(l *link, documentSize int, appendTo func(frame []b
 }
 
 func (e *effects) SendAppend(to protocol.NodeID, message *protocol.Append) {
-	size := 0
-	for i := range message.Entries {
-		size += len(message.Entries[i].Source)
+	e.appendMessage(e.prepareLink(to, FrameMessages, isReplyExpected(message)), sumSourceSizes(message.Entries), message.AppendTo)
+}
+
+func isReplyExpected(message *protocol.Append) bool {
+	return message.NeedsReply || message.NeedsCommitRecord || len(message.Entries) > 0
+}
+
+func sumSourceSizes(entries []protocol.Entry) (totalSize int) {
+	for i := range entries {
+		totalSize += len(entries[i].Source)
 	}
-	e.appendMessage(e.prepareLink(to, FrameMessages, message.NeedsReply || message.NeedsCommitRecord || len(message.Entries) > 0), size, message.AppendTo)
+	return totalSize
 }
 
 func (e *effects) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {

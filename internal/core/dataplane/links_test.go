@@ -37,7 +37,7 @@ func canReachAll(_, _ protocol.NodeID) bool { return true }
 func (n *testNode) Send(to protocol.NodeID, encoded []byte) {
 	if peer := n.peers[to]; peer == nil || !n.canReach(n.nodeID, to) {
 		n.queuedSize += len(encoded)
-	} else if frame, isInput := ReceiveFrame(peer, n.nodeID, nil, bytes.Clone(encoded)); isInput {
+	} else if frame, isInput := ReceiveFrame(peer, n.nodeID, nil, bytes.Clone(encoded), nil); isInput {
 		peer.received = append(peer.received, frame)
 	}
 }
@@ -135,7 +135,7 @@ func TestArrivingFrameKeepsTheDirectPathUnlessARelayIsFaster(t *testing.T) {
 		for iteration := range 100 {
 			sender.effects.SendAttempt(2, newAttempt(1))
 			sender.Flush()
-			frame, _ := ReceiveFrame(sender, 2, nil, BuildProgressFrame(directRate))
+			frame, _ := ReceiveFrame(sender, 2, nil, BuildProgressFrame(directRate), nil)
 			sender.received = append(sender.received, frame)
 			sender.runIteration(50 * time.Millisecond)
 			if relay := sender.GetRelay(2); relay != expectedRelay && (relay != 0 || iteration >= 5) {

@@ -20,7 +20,7 @@ func (n *pollingNode) HasSession() bool                    { return n.hasSession
 func (n *pollingNode) IsConnected(id protocol.NodeID) bool { return id <= n.lastConnectedID }
 
 func (n *pollingNode) Send(to protocol.NodeID, encoded []byte) {
-	if frame, _ := ReceiveFrame(n, to, nil, encoded); frame.Kind == FrameState {
+	if frame, _ := ReceiveFrame(n, to, nil, encoded, nil); frame.Kind == FrameState {
 		n.queriedIDs[to] = true
 	}
 }

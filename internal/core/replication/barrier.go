@@ -69,7 +69,7 @@ func (m *CopyManager) confirmBarriers() {
 		return reply.id <= b.confirmedID
 	})
 	if b.confirmedID > previousID {
-		for _, c := range m.timedCopies {
+		for c := range m.iterateTimedCopies {
 			c.markDirty()
 		}
 		m.collectStamps()

@@ -11,7 +11,7 @@ func TestOnlyChecksumEntrySendsCheckpointWithoutDelay(t *testing.T) {
 		f := newHostFixture()
 		f.ApplyState(buildState(2, &protocol.Copy{Id: 2, NodeId: 2}), 1, nil, true)
 		f.Flush()
-		p := f.primaries[1]
+		p := f.findPrimary(1)
 		p.followers[0].mode = modeStreaming
 		position := p.appendEntry(protocol.Entry{Operation: operation})
 		p.logEntriesAfter(position.SeqNo - 1)

@@ -72,7 +72,7 @@ func TestMemberFailsWithoutACommitRecordAlthoughItAnswers(t *testing.T) {
 			f.advanceClock(f.options.FailureTimeout / 10)
 			f.deliverMemberReply(1)
 		}
-		if member := f.primaries[1].findFollower(3); member.hasFailed != hasPrimaryRecord || len(f.replies) > 0 {
+		if member := f.findPrimary(1).findFollower(3); member.hasFailed != hasPrimaryRecord || len(f.replies) > 0 {
 			t.Errorf("hasPrimaryRecord=%t: hasFailed=%t with %d replies, expected %[1]t and none", hasPrimaryRecord, member.hasFailed, len(f.replies))
 		}
 	}
@@ -104,13 +104,13 @@ func TestFollowerThatFailedForLackOfACommitRecordIsProbedOnceNoneIsNeeded(t *tes
 	f.deliverMemberReply(0)
 	f.ApplyState(buildStateOfThreeNodes(1, func(d *protocol.StateDelta) { d.ClusterVersion = cluster.VersionOneRound }), 1, nil, true)
 	f.advanceClock(time.Millisecond)
-	if f.appends = nil; !f.primaries[1].findFollower(3).hasFailed {
+	if f.appends = nil; !f.findPrimary(1).findFollower(3).hasFailed {
 		t.Fatal("the member has recovered without a commit record")
 	}
 	if f.advanceClock(f.options.RetryInterval); len(f.appends) == 0 || !f.appends[0].NeedsReply {
 		t.Fatalf("appends=%+v, expected a probe", f.appends)
 	}
-	if f.deliverMemberReply(0); f.primaries[1].findFollower(3).hasFailed {
+	if f.deliverMemberReply(0); f.findPrimary(1).findFollower(3).hasFailed {
 		t.Error("the member still counts as failed")
 	}
 }

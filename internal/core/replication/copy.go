@@ -13,7 +13,7 @@ import (
 // Invariants: log.base.SeqNo <= applied.SeqNo <= min(committed, persisted), and
 // max(committed, persisted) <= log.getLast().SeqNo.
 type shardCopy struct {
-	manager *CopyManager
+	manager *StripeManager
 	id      protocol.CopyID
 	shardID protocol.ShardID
 	// config is nil before the first state and for a deleted shard.

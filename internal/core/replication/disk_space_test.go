@@ -55,7 +55,7 @@ func TestBusyRecoveringCopyIsReplacedAfterAnExpiry(t *testing.T) {
 	f := newHostFixture()
 	f.ApplyState(buildStateOfThreeNodes(1, func(d *protocol.StateDelta) { d.Shards[0].Recovering = []*protocol.Copy{{Id: 2, NodeId: 2}} }), 1, nil, true)
 	f.Flush()
-	p := f.primaries[1]
+	p := f.findPrimary(1)
 	for index, step := range []struct {
 		delay                  time.Duration
 		expiryHorizon          uint64
@@ -71,6 +71,7 @@ func TestBusyRecoveringCopyIsReplacedAfterAnExpiry(t *testing.T) {
 		f.SetTime(f.now + step.delay)
 		p.retention.logged.ExpiryHorizon = step.expiryHorizon
 		f.HandleAppendReply(&protocol.AppendReply{Shard: 1, Copy: 2, Term: 1, Incarnation: 2, Round: p.round, LocalCheckpoint: 1, IsBusy: step.isBusy})
+		f.handleAllInputs()
 		if isRebuilt := p.findFollower(2).mode == modeRebuild; isRebuilt != step.expectsRebuild {
 			t.Fatalf("step %d: isRebuilt=%t", index, isRebuilt)
 		}
@@ -81,7 +82,7 @@ func TestRemovedMemberOfAnIdleShardIsAddedOnlyAfterItReportsSpace(t *testing.T) 
 	f := newHostFixture()
 	f.ApplyState(buildStateOfThreeNodes(1, func(*protocol.StateDelta) {}), 1, nil, true)
 	f.Flush()
-	p := f.primaries[1]
+	p := f.findPrimary(1)
 	deliverReply := func(isBusy bool) {
 		f.HandleAppendReply(&protocol.AppendReply{Shard: 1, Copy: 3, Term: 1, Incarnation: 3, Round: p.round, LocalCheckpoint: 1, IsBusy: isBusy})
 		f.advanceClock(f.options.RetryInterval)

@@ -10,8 +10,15 @@ import (
 	"syncset/internal/core/timeline"
 )
 
-// Effects performs a CopyManager's I/O. No method may block or call back into the CopyManager. Messages and
-// entry slices are valid only during the call; the keys and sources in them stay valid.
+// NodeEffects performs a CopyManager's own I/O, while no stripe is being flushed.
+type NodeEffects interface {
+	Effects
+	// SendToController takes ownership of message.
+	SendToController(message *protocol.NodeMessage)
+}
+
+// Effects performs a stripe's I/O. No method may block or call back into the CopyManager. Messages and
+// entry slices are valid only during the call; the keys, sources and results in them stay valid.
 type Effects interface {
 	Storage
 	SendAppend(to protocol.NodeID, message *protocol.Append)
@@ -23,8 +30,6 @@ type Effects interface {
 	// ObserveLatency reports how long a follower on node took to acknowledge entries or, for the CopyManager's own node,
 	// how long a log sync took.
 	ObserveLatency(node protocol.NodeID, latency time.Duration)
-	// SendToController takes ownership of message.
-	SendToController(message *protocol.NodeMessage)
 }
 
 // Storage is the part of Effects that only a CopyManager with copies calls.
@@ -107,7 +112,7 @@ type ReadJob struct {
 	// NeedsScan means that the driver gave up on a job without IsScan, which is then started again with it.
 	NeedsScan bool
 
-	manager   *CopyManager
+	manager   *StripeManager
 	caller    caller
 	request   protocol.RequestID
 	queueTime time.Duration

@@ -25,7 +25,7 @@ type feedState struct {
 	// Until expiryTime, the tail keeps the entries after floorSeqNo. That advances to markSeqNo at rotationTime.
 	floorSeqNo, markSeqNo    uint64
 	expiryTime, rotationTime time.Duration
-	// isSwept is set while the CopyManager's feedSweep lists the primary.
+	// isSwept is set while the stripe's feedSweep lists the primary.
 	isSwept bool
 }
 
@@ -132,7 +132,7 @@ type feedSweep struct {
 	nextTime  time.Duration
 }
 
-func (m *CopyManager) sweepFeedEntries() {
+func (m *StripeManager) sweepFeedEntries() {
 	if m.now < m.feedSweep.nextTime {
 		return
 	}

@@ -149,8 +149,7 @@ func (f *follower) rewindTo(position protocol.Position) {
 	f.inFlight, f.inFlightSize, f.minLag = f.inFlight[:0], 0, 0
 }
 
-// HandleAppendReply processes a message from a follower.
-func (m *CopyManager) HandleAppendReply(reply *protocol.AppendReply) {
+func (m *StripeManager) handleAppendReply(reply *protocol.AppendReply) {
 	p := m.primaries[reply.Shard]
 	if p == nil || p.term != reply.Term {
 		return

@@ -95,7 +95,7 @@ func TestIdleHistoryWithoutALeaderOutlastsTheLongestTimeout(t *testing.T) {
 func TestUnloggedResultsDisplaceNoEntry(t *testing.T) {
 	const requestCount, resultCount = 500, 300
 	options := Options{HistoryLength: 100}
-	c := &shardCopy{history: newRequestHistory(0, 0), manager: &CopyManager{options: options}}
+	c := &shardCopy{history: newRequestHistory(0, 0), manager: &StripeManager{CopyManager: &CopyManager{options: options}}}
 	for number := uint64(1); number <= requestCount; number++ {
 		entry := protocol.Entry{Position: protocol.Position{SeqNo: number}, Request: protocol.RequestID{Origin: 1 + number%2, Number: number}}
 		if entry.Request.Origin == 2 {

@@ -37,12 +37,14 @@ func (p *primary) getLargeMergeSize() int {
 }
 
 // hasMergeSpace reports whether the primary may produce mergeSize more bytes. As in exceedsPendingSize, a shard
-// that needs little is exempt from the node's limit.
+// that needs little is exempt from the node's limit. It reads the copies of all stripes, so it must run exclusively.
 func (p *primary) hasMergeSpace(mergeSize int) bool {
 	budget := flowcontrol.Budget{TotalSize: p.manager.budget.TotalSize}
 	usedSize := 0
-	for _, other := range p.manager.primaries {
-		usedSize += other.getLargeMergeSize()
+	for _, c := range p.manager.orderedCopies {
+		if c.primary != nil {
+			usedSize += c.primary.getLargeMergeSize()
+		}
 	}
 	if usedSize == 0 {
 		return true // A merge that exceeds the budget runs alone.
@@ -55,7 +57,7 @@ func (p *primary) hasMergeSpace(mergeSize int) bool {
 	}
 	// The budget is rounded to the nearest whole document. Small merges must not starve one that exceeds the budget.
 	budget.Charge(int64(usedSize) + min(int64(mergeSize), budget.TotalSize)/2)
-	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.manager.primaries), 1)
+	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, p.manager.primaryCount, 1)
 }
 
 // refuseLargestUpdate refuses the batch that has the job's largest update, so that the shard's other writes do not
@@ -93,13 +95,23 @@ func (p *primary) refuseMerge(batch *writeBatch) {
 	p.refuseBatch(batch, protocol.AttemptOverloaded, isFenced)
 }
 
+// isRefusedUpdate reports whether write repeats an update that has lacked merge space.
+func (p *primary) isRefusedUpdate(write protocol.Write) bool {
+	return write.Action == protocol.ActionUpdate && p.largeMerges.refusedSizes[write.Key] > p.manager.options.MaxInlineMergeSize
+}
+
+// hasRefusedUpdate reports whether refuseRepeatedUpdates needs hasMergeSpace.
+func (p *primary) hasRefusedUpdate() bool {
+	return len(p.largeMerges.refusedSizes) > 0 &&
+		slices.ContainsFunc(p.queuedWrites, func(batch writeBatch) bool { return slices.ContainsFunc(batch.writes, p.isRefusedUpdate) })
+}
+
 // refuseRepeatedUpdates refuses the queued batches whose updates are known to exceed the merge space, before a
 // lookup loads their documents again. No lookup may be running.
 func (p *primary) refuseRepeatedUpdates() {
 	refusedSizes := p.largeMerges.refusedSizes
 	lacksSpace := func(write protocol.Write) bool {
-		mergeSize := refusedSizes[write.Key]
-		return write.Action == protocol.ActionUpdate && mergeSize > p.manager.options.MaxInlineMergeSize && !p.hasMergeSpace(mergeSize)
+		return p.isRefusedUpdate(write) && !p.hasMergeSpace(refusedSizes[write.Key])
 	}
 	// A partly evaluated first batch must continue.
 	for i := min(p.evaluation.nextItem, 1); i < len(p.queuedWrites) && len(refusedSizes) > 0; {

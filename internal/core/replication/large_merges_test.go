@@ -29,6 +29,7 @@ func startPrimaries(shardCount uint64, budgetSize int) (*hostFixture, func(proto
 		f.HandleAttempt(2, &protocol.Attempt{
 			Request: protocol.RequestID{Origin: 2, Number: f.lastAttempt}, Number: f.lastAttempt, Shard: shard, Term: 1, PrimaryIncarnation: 1, Writes: writes,
 		})
+		f.handleAllInputs()
 	}
 }
 

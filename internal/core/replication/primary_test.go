@@ -17,7 +17,7 @@ func TestCongestionExtendsAMembersTimeoutUpToALimit(t *testing.T) {
 		f.ApplyState(state, 1, nil, true)
 		f.Flush()
 		f.completeSync()
-		for member := f.primaries[1].findFollower(2); !member.hasFailed && f.now < time.Minute; {
+		for member := f.findPrimary(1).findFollower(2); !member.hasFailed && f.now < time.Minute; {
 			f.advanceClock(timeout / 10)
 		}
 		if f.now != expected {
@@ -38,7 +38,7 @@ func TestCongestionExtendsNoTimeoutForASilentNode(t *testing.T) {
 	for range 20 {
 		f.advanceClock(NewDefaultOptions().FailureTimeout / 10)
 	}
-	if silent, queued := f.primaries[1].findFollower(2), f.primaries[1].findFollower(3); !silent.hasFailed || queued.hasFailed {
+	if silent, queued := f.findPrimary(1).findFollower(2), f.findPrimary(1).findFollower(3); !silent.hasFailed || queued.hasFailed {
 		t.Errorf("hasFailed is %t on the silent node and %t on the other, expected true and false", silent.hasFailed, queued.hasFailed)
 	}
 }

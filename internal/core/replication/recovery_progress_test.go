@@ -9,7 +9,7 @@ import (
 
 func TestRecoveryIsStalledOnlyWithoutProgress(t *testing.T) {
 	f := newHostFixture()
-	p := f.primaries[1]
+	p := f.findPrimary(1)
 	appendEntries := func(count int) {
 		for range count {
 			p.logEntriesAfter(p.appendEntry(protocol.Entry{Operation: protocol.OperationNoop}).SeqNo - 1)

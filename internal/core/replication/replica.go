@@ -22,12 +22,15 @@ type replica struct {
 	hasDiverged   bool
 }
 
-// HandleAppend processes a message from a primary.
-func (m *CopyManager) HandleAppend(from protocol.NodeID, message *protocol.Append) {
+func (m *StripeManager) handleAppend(from protocol.NodeID, message *protocol.Append) {
 	if m.isStopped() {
 		return
 	}
 	status, c := protocol.AppendNotReady, m.copies[message.Copy]
+	if c != nil && c.manager != m { // A control plane that has lost changes can issue a copy id again, for another shard.
+		m.runExclusively(func() { c.manager.handleAppend(from, message) })
+		return
+	}
 	if c != nil {
 		status = c.acceptAppend(from, message)
 	}

@@ -22,7 +22,7 @@ func TestExpiryNeedsARecentlyConfirmedRetention(t *testing.T) {
 		"removed after the reply": {leaderVersion: 2, replyDelay: 3 * time.Second},
 	} {
 		f, applyRetention := startDueExpiry()
-		p := f.primaries[1]
+		p := f.findPrimary(1)
 		barrierID := f.barriers.sentID
 		f.advanceClock(test.replyDelay)
 		f.HandleControllerMessage(&protocol.ControllerMessage{BarrierId: barrierID, BarrierStateVersion: test.leaderVersion})
@@ -44,7 +44,7 @@ func startDueExpiry() (f *hostFixture, applyRetention func(version uint64, reten
 		f.ApplyState(state, 1, nil, true)
 		f.Flush()
 	}
-	p := f.primaries[1]
+	p := f.findPrimary(1)
 	p.logEntry(protocol.Entry{Operation: protocol.OperationCreate, Key: protocol.NewKey("", "scan")})
 	p.logEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
 	p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: p.log.getLast().SeqNo})
@@ -65,7 +65,7 @@ func TestSlowBarrierExpiresOnlyDocumentsThatNoLateRequestHasSeen(t *testing.T) {
 		"delay above the limit": {firstDelay: 7 * time.Second, secondDelay: 3 * time.Second},
 	} {
 		f, _ := startDueExpiry()
-		p := f.primaries[1]
+		p := f.findPrimary(1)
 		for round, delay := range []time.Duration{test.firstDelay, test.secondDelay} {
 			f.advanceClock(f.options.RetryInterval)
 			barrierID := f.barriers.sentID

@@ -24,7 +24,7 @@ type checkedPrimary struct {
 func (m *CopyManager) StartServiceCheck(shardIDs []protocol.ShardID) *ServiceCheck {
 	check := &ServiceCheck{}
 	for _, id := range shardIDs {
-		if p := m.primaries[id]; p != nil && p.canConfirmRound() {
+		if p := m.findPrimary(id); p != nil && p.canConfirmRound() {
 			check.pending, p.needsRound = append(check.pending, checkedPrimary{p, p.round + 1}), true
 			p.markDirty()
 		}

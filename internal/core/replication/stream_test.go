@@ -78,7 +78,7 @@ func TestResentEntriesAreProbedAfterALostReply(t *testing.T) {
 	f := newHostFixture()
 	f.ApplyState(buildState(2, &protocol.Copy{Id: 2, NodeId: 2}), 1, nil, true)
 	f.Flush()
-	p := f.primaries[1]
+	p := f.findPrimary(1)
 	deliverReply := func(status protocol.AppendStatus, localCheckpoint uint64) {
 		f.HandleAppendReply(&protocol.AppendReply{Shard: 1, Copy: 2, Term: 1, Round: p.round, Incarnation: 2, Status: status, LocalCheckpoint: localCheckpoint})
 		f.Flush()

@@ -67,7 +67,7 @@ func (f *markFixture) runFor(duration time.Duration, step func()) {
 func TestTimeMarksRideOnWritesAndEndWithOneEntry(t *testing.T) {
 	for retention, expected := range map[time.Duration]struct{ maxBarrierCount, extraEntryCount int }{0: {0, 0}, time.Hour: {11, 1}} {
 		f := newMarkFixture(retention)
-		logged := &f.primaries[1].retention.logged
+		logged := &f.findPrimary(1).retention.logged
 		f.runFor(10*time.Second, f.writeDocument)
 		if markCount := len(logged.Timeline.ListMarks()); logged.Applied.SeqNo != 101 || markCount != 10 {
 			t.Errorf("retention=%v: %d entries and %d marks, expected a no-op, 100 writes and 10 marks", retention, logged.Applied.SeqNo, markCount)
@@ -85,7 +85,7 @@ func TestTimeMarksRideOnWritesAndEndWithOneEntry(t *testing.T) {
 func TestNoTimeMarkIsLoggedBeforeTheFinalization(t *testing.T) {
 	f := &markFixture{hostFixture: newHostFixture()}
 	f.runFor(3*time.Second, f.writeDocument)
-	if marks := f.primaries[1].retention.logged.Timeline; !marks.IsZero() {
+	if marks := f.findPrimary(1).retention.logged.Timeline; !marks.IsZero() {
 		t.Errorf("marks=%+v, expected none", marks.ListMarks())
 	}
 }
@@ -94,7 +94,7 @@ func TestNoTimeMarkIsLoggedBeforeTheFinalization(t *testing.T) {
 func TestConstantRetentionExpiresWholePartitions(t *testing.T) {
 	const retention = 640 * time.Second
 	f := newMarkFixture(retention)
-	logged, closeSeqNos := &f.primaries[1].retention.logged, map[uint64]bool{}
+	logged, closeSeqNos := &f.findPrimary(1).retention.logged, map[uint64]bool{}
 	for f.now < 2*retention {
 		f.runFor(retention/cluster.RetentionTickCount, f.writeDocument)
 		f.applyClock(f.now)
@@ -109,7 +109,7 @@ func TestConstantRetentionExpiresWholePartitions(t *testing.T) {
 func TestShortenedRetentionExpiresEveryDocumentWithinAnEighth(t *testing.T) {
 	for _, retention := range []time.Duration{40 * time.Second, 5 * time.Minute, 20 * time.Minute} {
 		f := newMarkFixture(90 * 24 * time.Hour)
-		logged, writeTimes := &f.primaries[1].retention.logged, map[uint64]time.Duration{}
+		logged, writeTimes := &f.findPrimary(1).retention.logged, map[uint64]time.Duration{}
 		for f.now < 30*time.Minute {
 			f.runFor(700*time.Millisecond, nil)
 			f.writeDocument()
@@ -145,7 +145,7 @@ func TestStampThatArrivesAfterTheWatermarkExpiresNothing(t *testing.T) {
 		f.advanceClock(time.Minute)
 	}
 	f.applyIndex(0, new(int64(time.Minute)))
-	if logged := &f.primaries[1].retention.logged; logged.DocumentCount != 1 || !logged.Closed[0].IsStamped || len(logged.Timeline.ListStamped()) != 1 {
+	if logged := &f.findPrimary(1).retention.logged; logged.DocumentCount != 1 || !logged.Closed[0].IsStamped || len(logged.Timeline.ListStamped()) != 1 {
 		t.Errorf("summary=%+v, expected one document with a stamped partition and mark", logged)
 	}
 }
@@ -162,7 +162,7 @@ func TestExpiryNeedsNoTimelyBarrierAndHoldsNoRequest(t *testing.T) {
 	f.applyClock(time.Minute)
 	f.advanceClock(2 * time.Second)
 	f.deliverAttempt(0, protocol.Attempt{Read: &protocol.Read{Keys: []protocol.Key{protocol.NewKey("", "scan")}}})
-	if count := f.primaries[1].retention.logged.DocumentCount; count != 0 || len(f.jobs) != 1 {
+	if count := f.findPrimary(1).retention.logged.DocumentCount; count != 0 || len(f.jobs) != 1 {
 		t.Errorf("DocumentCount=%d and jobCount=%d, expected no document and the job of the read", count, len(f.jobs))
 	}
 }
@@ -171,7 +171,7 @@ func TestExpiryNeedsNoTimelyBarrierAndHoldsNoRequest(t *testing.T) {
 func TestTimeWithoutARetentionDoesNotWidenEarlierMarks(t *testing.T) {
 	f := newMarkFixture(time.Hour)
 	f.runFor(40*time.Second, f.writeDocument)
-	marks := &f.primaries[1].retention.logged.Timeline
+	marks := &f.findPrimary(1).retention.logged.Timeline
 	lastSeqNo, markCount := marks.ListStamped()[30].LastSeqNo, 31
 	f.index = &protocol.Index{Name: "scans", FirstShardId: 1, Settings: f.index.Settings, AgePause: &protocol.AgePause{StartNs: int64(f.now), FollowsRemoval: true}}
 	f.applyClock(0)

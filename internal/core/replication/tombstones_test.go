@@ -34,7 +34,7 @@ func TestRetryOfGroupAnswersNoItemFromAPurgedKey(t *testing.T) {
 
 func TestEachTombstoneIsPurgedSoonAfterItsRetention(t *testing.T) {
 	f := newHostFixture()
-	summary, scanInterval := &f.primaries[1].retention.logged, f.options.TombstoneRetention/purgeScanCount
+	summary, scanInterval := &f.findPrimary(1).retention.logged, f.options.TombstoneRetention/purgeScanCount
 	deletionTimes := map[uint64]time.Duration{}
 	for scanNumber := range uint64(3 * purgeScanCount) {
 		if scanNumber%5 == 0 {

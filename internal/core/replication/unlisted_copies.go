@@ -82,7 +82,7 @@ func (c *shardCopy) sendLineageCheck(writeSeqNo uint64) {
 
 // HandleLineageCheck answers a request, or processes a reply.
 func (m *CopyManager) HandleLineageCheck(from protocol.NodeID, message protocol.LineageCheck) {
-	if p := m.primaries[message.Shard]; !message.IsReply && p != nil && p.term == message.Term {
+	if p := m.findPrimary(message.Shard); !message.IsReply && p != nil && p.term == message.Term {
 		missingCount := lineage.CountMissingEntries(lineage.New(message.LastWriteTerm, message.LastWrite), message.LastWrite.SeqNo, p.getLineage())
 		message.IsReply, message.HasMissingWrites = true, missingCount > 0
 		m.effects.SendLineageCheck(from, &message)

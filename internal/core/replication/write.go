@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -35,18 +34,7 @@ func (b *writeBatch) getRequestID() protocol.RequestID {
 	return protocol.RequestID{Origin: b.caller.origin, Number: b.requestNumber}
 }
 
-// HandleAttempt processes a forwarded request. It keeps attempt.Writes and attempt.Read.
-func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
-	sender := caller{from, attempt.Request.Origin, attempt.Number}
-	if attempt.Read == nil {
-		latest := m.latestAttempts[from]
-		if cmp.Or(cmp.Compare(sender.origin, latest.origin), cmp.Compare(sender.number, latest.number)) <= 0 {
-			// Drop a duplicate or overtaken attempt without a reply: the original may have been applied, so
-			// neither success nor refusal is safe to report.
-			return
-		}
-		m.latestAttempts[from] = sender
-	}
+func (m *StripeManager) handleAttempt(sender caller, attempt *protocol.Attempt) {
 	p := m.primaries[attempt.Shard]
 	switch {
 	case m.state == nil || attempt.PrimaryIncarnation < m.firstIncarnation:
@@ -61,7 +49,7 @@ func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Atte
 	}
 }
 
-func (m *CopyManager) sendAttemptReply(to caller, reply protocol.AttemptReply) {
+func (m *StripeManager) sendAttemptReply(to caller, reply protocol.AttemptReply) {
 	reply.Origin, reply.Number = to.origin, to.number
 	m.outgoingAttemptReply = reply
 	m.effects.SendAttemptReply(to.node, &m.outgoingAttemptReply)
@@ -104,7 +92,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 		batch.size += batch.writes[i].GetSize()
 	}
 	// exceedsPendingSize ignores the batch's own size, so every stalled shard could otherwise hold one of any size.
-	if status == protocol.AttemptCompleted && p.manager.budget.IsShareExceeded(p.pendingSize+batch.size, len(p.manager.primaries), retryLimitFactor) {
+	if status == protocol.AttemptCompleted && !p.manager.budget.ReserveShare(batch.size, p.pendingSize, p.manager.primaryCount, retryLimitFactor) {
 		status = protocol.AttemptOverloaded
 	}
 	if status == protocol.AttemptUnavailable {
@@ -116,7 +104,6 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 		return
 	}
 	p.pendingSize += batch.size
-	p.manager.budget.Charge(int64(batch.size))
 	p.queuedWrites = append(p.queuedWrites, batch)
 	p.markDirty()
 }
@@ -138,7 +125,7 @@ func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
 // limit, so that stalled or bulk-loaded shards cannot starve the others.
 func (p *primary) exceedsPendingSize(factor int) bool {
 	m := p.manager
-	return p.pendingSize > factor*m.options.MaxShardPendingSize || m.budget.IsShareExceeded(p.pendingSize, len(m.primaries), factor)
+	return p.pendingSize > factor*m.options.MaxShardPendingSize || m.budget.IsShareExceeded(p.pendingSize, m.primaryCount, factor)
 }
 
 func (p *primary) releaseSize(batch *writeBatch) {
