@@ -219,7 +219,7 @@ var mutations = []mutation{
 		{writeSource, "batch.getRequestID() == request {", "false {"},
 	}},
 	{name: "execute an attempt that a later one has overtaken", patches: []patch{
-		{writeSource, "cmp.Compare(sender.number, latest.number)) <= 0", "cmp.Compare(sender.number, latest.number)) == 0"},
+		{"replication/stripe_inputs.go", "cmp.Compare(sender.number, latest.number)) <= 0", "cmp.Compare(sender.number, latest.number)) == 0"},
 	}},
 	{name: "execute a retry whose request may be forgotten", patches: []patch{
 		{"replication/request_origin.go", "p.history.isCompleteFor(request, batch.inDoubtSince)", "true"},

@@ -83,7 +83,7 @@ func (n *stripedNode) RunCachedJob(job replication.Job) bool {
 	switch job := job.(type) {
 	case *replication.LookupJob:
 		if !job.NeedsMerge {
-			job.Documents = slices.Repeat([]protocol.Document{{SeqNo: 1, IsLive: n.storedSource != nil, Source: n.storedSource}}, len(job.Writes))
+			job.Documents = slices.Repeat([]protocol.Document{{Position: protocol.Position{SeqNo: 1}, IsLive: n.storedSource != nil, Source: n.storedSource}}, len(job.Writes))
 		}
 		return !job.NeedsMerge
 	case *replication.ReadJob:
