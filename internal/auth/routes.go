@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net/http"
@@ -148,7 +149,7 @@ func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.
 	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		changes, err := buildChanges(state)
 		if err == nil {
-			err = checkTotalGrantSize(state, changes)
+			err = cmp.Or(checkOwnership(state, changes), checkTotalGrantSize(state, changes))
 		}
 		if err == nil {
 			changesExistingUser = changesExistingUser || len(changes.DeletedNames) > 0 ||

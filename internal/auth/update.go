@@ -48,6 +48,9 @@ func hashPasswords(updates map[string]UserUpdate) (hashes map[string][]byte, err
 func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash []byte) (*protocol.User, error) {
 	existing := state.Users[name]
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
+	if state.HasVersion(cluster.VersionStandby) {
+		user.ChangeVersion = state.Version + 1
+	}
 	var grantsErr, passwordErr error
 	if u.Grants != nil || existing == nil {
 		user.Grants, grantsErr = ParseGrants(u.Grants)

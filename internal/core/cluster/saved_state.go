@@ -33,8 +33,9 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 		// The node would show a raised min_in_sync_copies that a recovery could lose. A lowered one is saved so that the next raise differs.
 		old := saved.Indices[index.Name]
 		changesMinimum := old != nil && saved.GetEffectiveMinInSyncCopies(old) != s.GetEffectiveMinInSyncCopies(index)
-		// The node's primaries would confirm a write block or an alias change that a recovery could lose.
-		changesFence := old != nil && (old.AliasVersion != index.AliasVersion || old.Settings.GetBlocksWrites() != index.Settings.GetBlocksWrites())
+		// The node's primaries would confirm a write block, an alias change or a standby's mode that a recovery could lose.
+		changesFence := old != nil && (old.AliasVersion != index.AliasVersion || old.Settings.GetBlocksWrites() != index.Settings.GetBlocksWrites() ||
+			IsStandby(old) != IsStandby(index) || WasPromoted(old) != WasPromoted(index))
 		for number := uint64(0); (isUnsaved || wasRestoring || changesMinimum || changesFence) && number < uint64(index.Settings.ShardCount); number++ {
 			shard := s.GetShard(index.FirstShardId + number)
 			for listed := range shard.IterateCopies {

@@ -52,7 +52,10 @@ func appendGrantsKey(key []byte, grants []*protocol.Grant) []byte {
 }
 
 func replaceGrants(user *protocol.User, grants []*protocol.Grant, grantsFrom string) *protocol.User {
-	return &protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes, Grants: grants, GrantsFrom: grantsFrom}
+	return &protocol.User{
+		Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes, Grants: grants, GrantsFrom: grantsFrom,
+		SourceClusterId: user.SourceClusterId, ChangeVersion: user.ChangeVersion,
+	}
 }
 
 // putUsers stores users in order, so each grants_from must name an earlier one. It does not modify them.

@@ -68,8 +68,13 @@ func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo uint
 
 // EvaluateWrite is document.Evaluate for a write for which IsMerge holds.
 func EvaluateWrite(write *protocol.Write, current *protocol.Document, target *partition.Summary) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
+	return Decide(write, current, target).EvaluateWrite(write, current)
+}
+
+// EvaluateWrite returns the result of the merge write, and its entry if d is Apply.
+func (d Decision) EvaluateWrite(write *protocol.Write, current *protocol.Document) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
 	result = protocol.WriteResult{Outcome: protocol.OutcomeConflict, Position: current.Position, Version: current.Version}
-	switch Decide(write, current, target) {
+	switch d {
 	case Apply:
 		forced := *write
 		forced.Condition = protocol.ConditionForce

@@ -299,7 +299,7 @@ func TestModelNeverLosesOrRevivesAWrite(t *testing.T) {
 func TestModelRestoresOneHistoryWithoutConflicts(t *testing.T) {
 	runSeeds(t, func(m *model) {
 		source := m.primaries[0]
-		for range maxOriginTermCount - 1 {
+		for range MaxOriginTermCount - 1 {
 			for range m.random.IntN(3) {
 				m.writeAsClient(source)
 			}
@@ -394,7 +394,7 @@ func TestModelReportsEveryDocumentWhosePurgedDeletionItLacks(t *testing.T) {
 
 func TestLargestOriginFitsAndSurvivesItsText(t *testing.T) {
 	var history lineage.Lineage
-	for number := range uint64(2 * maxOriginTermCount) {
+	for number := range uint64(2 * MaxOriginTermCount) {
 		noop := protocol.NewNoop(protocol.TermID{1})
 		noop.Position = protocol.Position{Term: 1<<63 + number, SeqNo: 1<<63 + number}
 		history = history.AppendEntries([]protocol.Entry{noop})

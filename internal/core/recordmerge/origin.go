@@ -8,9 +8,9 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// maxOriginTermCount bounds the terms of an origin, which every salvaged line and every merged record carries. The id
+// MaxOriginTermCount bounds the terms of an origin, which every salvaged line and every merged record carries. The id
 // of one shared term proves all earlier entries equal, so fewer terms can only turn a decision into Conflict.
-const maxOriginTermCount = 16
+const MaxOriginTermCount = 16
 
 // origin identifies the committed entry at seqNo in the log that has history. The zero value is the unknown origin.
 type origin struct {
@@ -26,7 +26,7 @@ func NewOrigin(history lineage.Lineage, seqNo uint64) protocol.Origin {
 }
 
 func (o origin) encodeOrigin() protocol.Origin {
-	o.history.Terms = o.history.Terms[max(0, len(o.history.Terms)-maxOriginTermCount):]
+	o.history.Terms = o.history.Terms[max(0, len(o.history.Terms)-MaxOriginTermCount):]
 	encoded, _ := o.history.AppendBinary(protocol.AppendUvarints(nil, o.seqNo, o.purgeHorizon, o.exportID))
 	return protocol.Origin(encoded)
 }

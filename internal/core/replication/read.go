@@ -30,7 +30,7 @@ func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 		return
 	}
 	if waiting.read != nil && p.skipsConfirmation(waiting.read) {
-		p.startRead(&waiting)
+		p.serveRead(&waiting)
 		return
 	}
 	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, m.GetNextBarrierID(), m.now
@@ -41,7 +41,7 @@ func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 func (p *primary) releaseConfirmations() {
 	if len(p.inheritedReads) > 0 && p.isNoopCommitted() && !p.hasOutdatedExpiry() && !p.isHeldForExpiry() {
 		for i := range p.inheritedReads {
-			p.startRead(&p.inheritedReads[i])
+			p.serveRead(&p.inheritedReads[i])
 		}
 		p.inheritedReads = nil
 	}
@@ -68,7 +68,7 @@ func (p *primary) releaseConfirmations() {
 		case p.touchesInheritedEntries(waiting.read), p.hasOutdatedExpiry(), p.isHeldForExpiry():
 			p.inheritedReads = append(p.inheritedReads, *waiting)
 		default:
-			p.startRead(waiting)
+			p.serveRead(waiting)
 		}
 	}
 	p.unconfirmed = dropFirst(p.unconfirmed, count)
@@ -81,7 +81,7 @@ func (p *primary) releaseConfirmations() {
 // acknowledged, could change the read's result.
 func (p *primary) touchesInheritedEntries(read *protocol.Read) bool {
 	switch {
-	case read.Kind == protocol.ReadChanges: // A cursor can be at any inherited entry, with or without a key.
+	case read.Kind == protocol.ReadChanges, read.Kind == protocol.ReadStandbyStatus: // A cursor can be at any inherited entry, with or without a key.
 		return !p.isNoopCommitted()
 	case p.retention.hasInheritedExpiry:
 		return true

@@ -35,6 +35,8 @@ func computeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest)
 		for _, index := range operation.StartRestore.GetIndices() {
 			growth += computeIndexGrowth(index)
 		}
+	case *protocol.AdminRequest_ReplicateMetadata:
+		growth = computeIndexGrowth(&protocol.Index{Uuid: operation.ReplicateMetadata.GetIndexUuid(), Settings: operation.ReplicateMetadata.GetSettings()})
 	case *protocol.AdminRequest_PutTemplate:
 		growth = computeRecordGrowth(state.Templates[operation.PutTemplate.GetName()], operation.PutTemplate)
 	case *protocol.AdminRequest_UpdateIndex:

@@ -121,6 +121,7 @@ func (c *Call) readBody() error {
 	if contentLength > c.Route.MaxBodySize {
 		return c.newBodySizeError()
 	}
+	c.AllowOverdraft(c.Route.OverdraftSize)
 	switch encoding := header.ContentEncoding(); {
 	case len(encoding) == 0 || bytes.EqualFold(encoding, []byte("identity")):
 	case bytes.EqualFold(encoding, []byte("gzip")):

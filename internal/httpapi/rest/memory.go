@@ -29,7 +29,7 @@ func (c *Call) getMaxGrantSize() int64 {
 // reserveDecodedBody charges for the maps and slices into which an administrative route decodes a large body.
 func (c *Call) reserveDecodedBody() error {
 	const decodedSizePerByte = 64
-	if c.Route.Role != RoleAdmin || len(c.Body) <= firstReadSize {
+	if c.Route.Role != RoleAdmin || c.Route.ServesDocuments || len(c.Body) <= firstReadSize {
 		return nil
 	}
 	return c.ReserveEstimatedMemory(decodedSizePerByte * len(c.Body))

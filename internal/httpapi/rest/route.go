@@ -44,6 +44,8 @@ type Route struct {
 	ServesDocuments bool
 	// MaxBodySize bounds the request body in bytes, after decompression. Zero refuses any body.
 	MaxBodySize int
+	// OverdraftSize is Call.AllowOverdraft for a body that the client cannot split.
+	OverdraftSize int
 	// DefaultTimeout, if not zero, replaces the constant of that name.
 	DefaultTimeout time.Duration
 	// Handle appends the response to Call.Output, or returns an error, preferably an *Error.

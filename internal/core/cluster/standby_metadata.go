@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+)
+
+// ListFollowingIndices returns, by the id of each cluster that this one follows, the first name of a standby of it.
+func (s *State) ListFollowingIndices() map[string]string {
+	names := map[string]string{}
+	for name, index := range s.Indices {
+		if id := index.StandbyMetadata.GetSourceClusterId(); id != "" && IsStandby(index) && !WasPromoted(index) && index.Deletion == nil {
+			names[id] = min(name, cmp.Or(names[id], name))
+		}
+	}
+	return names
+}
+
+// replicateMetadata applies the source's states in the order in which they were read, so a paused replicator cannot bring back
+// a revoked user. The versions of the source cannot order them, because its control plane may have been recovered.
+func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protocol.ChangeResult {
+	index := e.FindIndexByUUID(change.GetIndexUuid())
+	if index == nil || index.Deletion != nil {
+		return refuseNotFound("no index has uuid [%s]", change.GetIndexUuid())
+	}
+	if !AcceptsPages(index) || !proto.Equal(index.Settings, change.ExpectedSettings) || e.HasReplicatedMetadataAfter(change.ReadStateVersion) {
+		return refuseConflict("the metadata of index [" + index.Name + "]")
+	}
+	if refusal := e.checkIndexUpdate(index, change.Settings); refusal != nil {
+		return refusal
+	}
+	if refusal := e.changeUsers(change.UserChanges); refusal != nil {
+		return refusal
+	}
+	index = proto.CloneOf(index)
+	hasAllUsers := change.HasAllUsers || index.StandbyMetadata.GetHasAllUsers()
+	index.StandbyMetadata = &protocol.StandbyMetadata{
+		SourceClusterId: change.SourceClusterId, StateVersion: e.Version + 1, HasAllUsers: hasAllUsers,
+		ReadStateVersion: change.ReadStateVersion, SourceStateVersion: change.SourceStateVersion,
+	}
+	e.indices.putRecord(index.Name, index)
+	if proto.Equal(index.Settings, change.Settings) {
+		return nil
+	}
+	return e.updateIndex(&protocol.Index{Uuid: index.Uuid, Settings: change.Settings}, nil)
+}
+
+// HasReplicatedMetadataAfter reports whether a MetadataReplication has committed after the state with stateVersion.
+func (s *State) HasReplicatedMetadataAfter(stateVersion uint64) bool {
+	for _, index := range s.Indices {
+		if index.StandbyMetadata.GetStateVersion() > stateVersion {
+			return true
+		}
+	}
+	return false
+}
