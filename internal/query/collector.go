@@ -22,6 +22,9 @@ var errTooMuchWork = errors.New("the query exceeds the work limit of one routing
 
 // Collector evaluates a read's plan on the documents of one shard, which may arrive in any order, but only once each.
 type Collector struct {
+	// OmittedShardNumbers becomes part of the result.
+	OmittedShardNumbers []uint32
+
 	evaluator  *evaluator
 	top        topHits
 	buckets    bucketCounts
@@ -29,12 +32,13 @@ type Collector struct {
 	sortKey    []byte
 	// copyDocument makes a candidate independent of the caller's buffers.
 	copyDocument func(*protocol.Document) protocol.Document
-	err          error
+	// workError replaces fields.ErrWorkExhausted in the result.
+	err, workError error
 }
 
 // NewCollector returns a Collector for the best hitCount hits, which stops after maxWork. copyDocument may drop a source.
 func NewCollector(encodedPlan []byte, hitCount, maxWork int, copyDocument func(*protocol.Document) protocol.Document) *Collector {
-	c := &Collector{top: topHits{limit: hitCount}, copyDocument: copyDocument}
+	c := &Collector{top: topHits{limit: hitCount}, copyDocument: copyDocument, workError: errTooMuchWork}
 	if c.evaluator, c.err = newEvaluator(encodedPlan, maxWork); c.err == nil {
 		c.buckets = newBucketCounts(len(c.evaluator.plan.Aggregations))
 	}
@@ -60,17 +64,28 @@ func (c *Collector) evaluateDocument(document *protocol.Document) error {
 	if err := e.Extract(document); err != nil || !e.matchesFilter(e.plan.Filter) {
 		return err
 	}
+	return c.addMatch(document)
+}
+
+// addMatch requires that the evaluator has the values of document.
+func (c *Collector) addMatch(document *protocol.Document) error {
 	c.totalCount++
-	if err := e.countBuckets(&c.buckets); err != nil || c.top.limit == 0 {
+	if err := c.evaluator.countBuckets(&c.buckets); err != nil || !c.isCandidate(document) {
 		return err
+	}
+	return c.top.addHit(Hit{SortKey: bytes.Clone(c.sortKey), Document: c.copyDocument(document)})
+}
+
+// isCandidate sets sortKey from the evaluator's values, and reports whether that is among the best so far.
+func (c *Collector) isCandidate(document *protocol.Document) bool {
+	e := c.evaluator
+	if c.top.limit == 0 {
+		return false
 	}
 	c.sortKey = fields.AppendComponent(e.appendSortValues(c.sortKey[:0]), document.Key.GetID(), false)
 	c.sortKey = fields.AppendComponent(c.sortKey, document.Key.GetRouting(), false)
 	isAfterCursor := bytes.Compare(c.sortKey, e.plan.AfterKey) > 0 || bytes.HasPrefix(e.plan.AfterKey, c.sortKey)
-	if !isAfterCursor || !c.top.isCandidate(c.sortKey) {
-		return nil
-	}
-	return c.top.addHit(Hit{SortKey: bytes.Clone(c.sortKey), Document: c.copyDocument(document)})
+	return isAfterCursor && c.top.isCandidate(c.sortKey)
 }
 
 // IsWorkExhausted reports whether the query has failed because of maxWork.
@@ -80,11 +95,11 @@ func (c *Collector) IsWorkExhausted() bool {
 
 // BuildResult returns the hits in their order. The result of a failed query has only the reason, which Merger reports.
 func (c *Collector) BuildResult() protocol.ReadResult {
-	result, partial := protocol.ReadResult{Outcome: protocol.OutcomeOK, Query: &protocol.QueryResult{}}, &plan.Partial{}
+	result, partial := protocol.ReadResult{Outcome: protocol.OutcomeOK, Query: &protocol.QueryResult{}}, &plan.Partial{OmittedShardNumbers: c.OmittedShardNumbers}
 	if c.IsWorkExhausted() {
-		partial.Refusal = errTooMuchWork.Error()
+		partial.Refusal = c.workError.Error()
 	} else if err := cmp.Or(c.err, c.top.truncateHits()); err != nil {
-		partial.Refusal = string(bytes.ToValidUTF8([]byte(err.Error()), nil))
+		partial.Refusal, partial.LacksPostings = string(bytes.ToValidUTF8([]byte(err.Error()), nil)), errors.Is(err, ErrLacksPostings)
 	} else {
 		result.Documents, partial.SortKeys = make([]protocol.Document, len(c.top.hits)), make([][]byte, len(c.top.hits))
 		for i, hit := range c.top.hits {

@@ -41,8 +41,9 @@ type Request struct {
 // Query is a Request that is compiled for one index's mappings.
 type Query struct {
 	Plan *plan.Plan
-	// fields has one element for each of Plan.Fields.
+	// fields and fieldNames have one element for each of Plan.Fields.
 	fields       []fields.Field
+	fieldNames   []string
 	aggregations []aggregation
 }
 
@@ -62,7 +63,6 @@ type compiler struct {
 	// mappings is nil while only _id and _routing are compiled.
 	mappings               *mapping.Mappings
 	now                    int64
-	fieldNames             []string
 	clauseCount, termCount int
 }
 

@@ -25,10 +25,13 @@ const (
 // evaluator applies a validated plan to the values of one document at a time.
 type evaluator struct {
 	*fields.Extractor
-	plan *plan.Plan
+	plan       *plan.Plan
+	planFields []fields.Field
 	// roundings has nil for a terms aggregation.
 	roundings []*dates.Rounding
 }
+
+var planDecoder = proto.UnmarshalOptions{RecursionLimit: 2 * MaxClauseDepth}
 
 // newEvaluator validates every index in the plan, which is from another process.
 func newEvaluator(encodedPlan []byte, maxWork int) (*evaluator, error) {
@@ -36,7 +39,7 @@ func newEvaluator(encodedPlan []byte, maxWork int) (*evaluator, error) {
 		return nil, fields.ErrWorkExhausted
 	}
 	e := &evaluator{plan: &plan.Plan{}}
-	if err := (proto.UnmarshalOptions{RecursionLimit: 2 * MaxClauseDepth}).Unmarshal(encodedPlan, e.plan); err != nil {
+	if err := planDecoder.Unmarshal(encodedPlan, e.plan); err != nil {
 		return nil, fmt.Errorf("decode the query plan: %w", err)
 	}
 	fieldCount := uint32(len(e.plan.Fields))
@@ -46,6 +49,7 @@ func newEvaluator(encodedPlan []byte, maxWork int) (*evaluator, error) {
 		return nil, errMalformedPlan
 	}
 	planFields := make([]fields.Field, fieldCount)
+	e.planFields = planFields
 	for i, definition := range e.plan.Fields {
 		var err error
 		if planFields[i], err = fields.NewField(definition); err != nil {

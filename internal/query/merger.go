@@ -19,6 +19,8 @@ var ErrMalformedResult = errors.New("a shard returned a malformed query result")
 type Merger struct {
 	// TotalCount is the number of matches.
 	TotalCount uint64
+	// OmittedShardNumbers are those of the last result.
+	OmittedShardNumbers []uint32
 
 	query   *Query
 	top     topHits
@@ -37,12 +39,14 @@ func (m *Merger) AddResult(index *protocol.Index, result *protocol.ReadResult) e
 	switch {
 	case result.Query == nil || proto.Unmarshal(result.Query.Partial, &partial) != nil:
 		return ErrMalformedResult
+	case partial.LacksPostings:
+		return ErrLacksPostings
 	case partial.Refusal != "":
 		return errors.New(partial.Refusal)
 	case len(partial.SortKeys) != len(result.Documents) || len(partial.Aggregations) != len(m.query.aggregations):
 		return ErrMalformedResult
 	}
-	m.TotalCount += result.TotalCount
+	m.TotalCount, m.OmittedShardNumbers = m.TotalCount+result.TotalCount, partial.OmittedShardNumbers
 	for i, sortKey := range partial.SortKeys {
 		if sortKey = fields.AppendComponent(sortKey, index.Name, false); bytes.Compare(sortKey, m.query.Plan.AfterKey) > 0 && m.top.isCandidate(sortKey) {
 			if err := m.top.addHit(Hit{SortKey: sortKey, Document: result.Documents[i], Index: index}); err != nil {

@@ -49,16 +49,23 @@ func (b *rangeBuilder) buildTerms(terms []gjson.Result) (ranges []*plan.Range, e
 			return nil, err
 		}
 	}
+	return mergeRanges(ranges), nil
+}
+
+// mergeRanges sorts ranges and joins those that overlap, without a change to any of them.
+func mergeRanges(ranges []*plan.Range) []*plan.Range {
 	slices.SortFunc(ranges, func(left, right *plan.Range) int { return bytes.Compare(left.Start, right.Start) })
 	merged := ranges[:min(1, len(ranges))]
 	for _, next := range ranges[len(merged):] {
-		if last := merged[len(merged)-1]; bytes.Compare(next.Start, last.End) >= 0 {
+		switch last := merged[len(merged)-1]; {
+		case last.End == nil:
+		case bytes.Compare(next.Start, last.End) >= 0:
 			merged = append(merged, next)
-		} else if bytes.Compare(next.End, last.End) > 0 {
-			last.End = next.End
+		case next.End == nil || bytes.Compare(next.End, last.End) > 0:
+			merged[len(merged)-1] = &plan.Range{Start: last.Start, End: next.End}
 		}
 	}
-	return merged, nil
+	return merged
 }
 
 // appendRange appends nothing if the range is empty.

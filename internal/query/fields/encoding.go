@@ -1,13 +1,12 @@
 package fields
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 )
 
 // A value is a byte string whose order is the order of the field's type. A keyword is its UTF-8 text. Integers, dates
-// and booleans use AppendInteger, and the other numbers use AppendFloat. These encodings are part of the wire format.
+// and booleans use AppendInteger, and the other numbers use AppendFloat. These encodings are part of the wire format and of stored postings.
 const (
 	// NumberSize is the size in bytes of any value but a keyword.
 	NumberSize = 8
@@ -96,21 +95,43 @@ func AppendKeyLimit(key []byte) []byte {
 	return append(key, tagLimit)
 }
 
-// CutComponent splits the first component from key. value is nil if it is missing or malformed.
-func CutComponent(key []byte, isDescending bool) (value, remainder []byte) {
+// SplitComponent splits the encoding of the first component from key. Both results are nil if that is malformed.
+func SplitComponent(key []byte, isDescending bool) (component, remainder []byte) {
 	if len(key) == 0 || key[0] != tagValue {
-		return nil, key[min(1, len(key)):]
+		return key[:min(1, len(key))], key[min(1, len(key)):]
 	}
 	mask := getMask(isDescending)
-	encoded, remainder, isTerminated := bytes.Cut(key[1:], []byte{mask, markTerminator ^ mask})
-	if !isTerminated {
-		return nil, nil
+	for i := 1; i+1 < len(key); i++ {
+		if key[i] != mask {
+			continue
+		} else if i++; key[i] == markTerminator^mask {
+			return key[:i+1], key[i+1:]
+		}
 	}
-	value = make([]byte, 0, len(encoded))
+	return nil, nil
+}
+
+// IsMissingComponent reports whether a component of SplitComponent has no value.
+func IsMissingComponent(component []byte) bool {
+	return len(component) <= 1
+}
+
+// AppendComponentValue appends the value of a component of SplitComponent that is not missing.
+func AppendComponentValue(output, component []byte, isDescending bool) []byte {
+	mask, encoded := getMask(isDescending), component[1:len(component)-2]
 	for i := 0; i < len(encoded); i++ {
-		if value = append(value, encoded[i]^mask); encoded[i] == mask {
+		if output = append(output, encoded[i]^mask); encoded[i] == mask {
 			i++
 		}
 	}
-	return value, remainder
+	return output
+}
+
+// CutComponent splits the first component from key. value is nil if it is missing or malformed.
+func CutComponent(key []byte, isDescending bool) (value, remainder []byte) {
+	component, remainder := SplitComponent(key, isDescending)
+	if IsMissingComponent(component) {
+		return nil, remainder
+	}
+	return AppendComponentValue(make([]byte, 0, len(component)), component, isDescending), remainder
 }

@@ -113,10 +113,15 @@ type Plan struct {
 	Filter *Filter       `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	Sort   []*SortClause `protobuf:"bytes,3,rep,name=sort,proto3" json:"sort,omitempty"`
 	// A hit's sort key must be above after_key, or a prefix of it. Totals and buckets include all matches.
-	AfterKey      []byte         `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
-	Aggregations  []*Aggregation `protobuf:"bytes,5,rep,name=aggregations,proto3" json:"aggregations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterKey     []byte         `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	Aggregations []*Aggregation `protobuf:"bytes,5,rep,name=aggregations,proto3" json:"aggregations,omitempty"`
+	// In a read without a routing value, which uses a secondary index: the other shards of the read's index that its
+	// node should answer for, by their number.
+	OtherShardNumbers []uint32 `protobuf:"varint,230,rep,packed,name=other_shard_numbers,json=otherShardNumbers,proto3" json:"other_shard_numbers,omitempty"`
+	// Such a read may stop counting once it has this many matches. Without it, the total is exact.
+	SufficientCount *uint64 `protobuf:"varint,231,opt,name=sufficient_count,json=sufficientCount,proto3,oneof" json:"sufficient_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -182,6 +187,20 @@ func (x *Plan) GetAggregations() []*Aggregation {
 		return x.Aggregations
 	}
 	return nil
+}
+
+func (x *Plan) GetOtherShardNumbers() []uint32 {
+	if x != nil {
+		return x.OtherShardNumbers
+	}
+	return nil
+}
+
+func (x *Plan) GetSufficientCount() uint64 {
+	if x != nil && x.SufficientCount != nil {
+		return *x.SufficientCount
+	}
+	return 0
 }
 
 // Field says how to extract the values of one field from a document.
@@ -683,7 +702,11 @@ type Partial struct {
 	// One for each aggregation of the plan.
 	Aggregations []*Buckets `protobuf:"bytes,2,rep,name=aggregations,proto3" json:"aggregations,omitempty"`
 	// If it is set, the query exceeded a limit, and has no other result.
-	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Those of Plan.other_shard_numbers that the result does not include.
+	OmittedShardNumbers []uint32 `protobuf:"varint,230,rep,packed,name=omitted_shard_numbers,json=omittedShardNumbers,proto3" json:"omitted_shard_numbers,omitempty"`
+	// The refusal is temporary: a shard has not built any secondary index that the query can use.
+	LacksPostings bool `protobuf:"varint,231,opt,name=lacks_postings,json=lacksPostings,proto3" json:"lacks_postings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +760,20 @@ func (x *Partial) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Partial) GetOmittedShardNumbers() []uint32 {
+	if x != nil {
+		return x.OmittedShardNumbers
+	}
+	return nil
+}
+
+func (x *Partial) GetLacksPostings() bool {
+	if x != nil {
+		return x.LacksPostings
+	}
+	return false
 }
 
 // Buckets has all buckets with a match, so that sums over shards are exact.
@@ -797,13 +834,16 @@ var File_plan_proto protoreflect.FileDescriptor
 const file_plan_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"plan.proto\x12\rsyncset.query\"\xef\x01\n" +
+	"plan.proto\x12\rsyncset.query\"\xe6\x02\n" +
 	"\x04Plan\x12,\n" +
 	"\x06fields\x18\x01 \x03(\v2\x14.syncset.query.FieldR\x06fields\x12-\n" +
 	"\x06filter\x18\x02 \x01(\v2\x15.syncset.query.FilterR\x06filter\x12-\n" +
 	"\x04sort\x18\x03 \x03(\v2\x19.syncset.query.SortClauseR\x04sort\x12\x1b\n" +
 	"\tafter_key\x18\x04 \x01(\fR\bafterKey\x12>\n" +
-	"\faggregations\x18\x05 \x03(\v2\x1a.syncset.query.AggregationR\faggregations\"\x9a\x02\n" +
+	"\faggregations\x18\x05 \x03(\v2\x1a.syncset.query.AggregationR\faggregations\x12/\n" +
+	"\x13other_shard_numbers\x18\xe6\x01 \x03(\rR\x11otherShardNumbers\x12/\n" +
+	"\x10sufficient_count\x18\xe7\x01 \x01(\x04H\x00R\x0fsufficientCount\x88\x01\x01B\x13\n" +
+	"\x11_sufficient_count\"\x9a\x02\n" +
 	"\x05Field\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.syncset.query.FieldTypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1f\n" +
@@ -846,11 +886,13 @@ const file_plan_proto_rawDesc = "" +
 	"\rcalendar_unit\x18\x01 \x01(\tR\fcalendarUnit\x12\x19\n" +
 	"\bfixed_ms\x18\x02 \x01(\x03R\afixedMs\x12\x1b\n" +
 	"\toffset_ms\x18\x03 \x01(\x03R\boffsetMs\x12\x1b\n" +
-	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\"|\n" +
+	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\"\xd9\x01\n" +
 	"\aPartial\x12\x1b\n" +
 	"\tsort_keys\x18\x01 \x03(\fR\bsortKeys\x12:\n" +
 	"\faggregations\x18\x02 \x03(\v2\x16.syncset.query.BucketsR\faggregations\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"5\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x123\n" +
+	"\x15omitted_shard_numbers\x18\xe6\x01 \x03(\rR\x13omittedShardNumbers\x12&\n" +
+	"\x0elacks_postings\x18\xe7\x01 \x01(\bR\rlacksPostings\"5\n" +
 	"\aBuckets\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts*\xd6\x02\n" +
@@ -923,6 +965,7 @@ func file_plan_proto_init() {
 	if File_plan_proto != nil {
 		return
 	}
+	file_plan_proto_msgTypes[0].OneofWrappers = []any{}
 	file_plan_proto_msgTypes[1].OneofWrappers = []any{}
 	file_plan_proto_msgTypes[4].OneofWrappers = []any{}
 	file_plan_proto_msgTypes[5].OneofWrappers = []any{}

@@ -1,0 +1,104 @@
+package postings
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+)
+
+// Visitor receives a posting that is valid only during the call. It returns false to end the scan.
+type Visitor func(key, value []byte) bool
+
+// List holds less than 4 GiB of postings in memory, without pointers for the garbage collector to trace.
+type List struct {
+	data    []byte
+	entries []listEntry
+}
+
+type listEntry struct {
+	// abbreviation has the key's first eight bytes after its prefix, which spares most comparisons a cache miss.
+	id, abbreviation   uint64
+	offset             uint32
+	keySize, valueSize uint16
+}
+
+const listEntrySize = 24
+
+// Add copies a posting.
+func (l *List) Add(key, value []byte) {
+	var head [8]byte
+	copy(head[:], key[PrefixSize:])
+	l.entries = append(l.entries, listEntry{
+		id: uint64(GetID(key)), abbreviation: binary.BigEndian.Uint64(head[:]),
+		offset: uint32(len(l.data)), keySize: uint16(len(key)), valueSize: uint16(len(value)),
+	})
+	l.data = append(append(l.data, key...), value...)
+}
+
+// GetCount returns the number of postings.
+func (l *List) GetCount() int {
+	return len(l.entries)
+}
+
+// GetSize returns their memory in bytes.
+func (l *List) GetSize() int {
+	return len(l.data) + listEntrySize*len(l.entries)
+}
+
+// GetPosting returns the posting at index.
+func (l *List) GetPosting(index int) (key, value []byte) {
+	entry := &l.entries[index]
+	return l.getKey(entry), l.data[entry.offset+uint32(entry.keySize):][:entry.valueSize]
+}
+
+func (l *List) getKey(entry *listEntry) []byte {
+	return l.data[entry.offset:][:entry.keySize]
+}
+
+// Reset empties the list and keeps its memory.
+func (l *List) Reset() {
+	l.data, l.entries = l.data[:0], l.entries[:0]
+}
+
+// Sort orders the postings by key.
+func (l *List) Sort() {
+	slices.SortFunc(l.entries, func(left, right listEntry) int {
+		if left.id != right.id {
+			return cmp.Compare(left.id, right.id)
+		} else if left.abbreviation != right.abbreviation {
+			return cmp.Compare(left.abbreviation, right.abbreviation)
+		}
+		return bytes.Compare(l.getKey(&left), l.getKey(&right))
+	})
+}
+
+// MergeLists returns a sorted list with the postings of two sorted ones.
+func MergeLists(left, right *List) *List {
+	merged := &List{data: make([]byte, 0, len(left.data)+len(right.data)), entries: make([]listEntry, 0, len(left.entries)+len(right.entries))}
+	for i, j := 0, 0; i < len(left.entries) || j < len(right.entries); {
+		if j == len(right.entries) || i < len(left.entries) && bytes.Compare(left.getKey(&left.entries[i]), right.getKey(&right.entries[j])) < 0 {
+			merged.Add(left.GetPosting(i))
+			i++
+		} else {
+			merged.Add(right.GetPosting(j))
+			j++
+		}
+	}
+	return merged
+}
+
+// ScanRange visits a sorted list's postings from start to before end, or in the reverse order.
+func (l *List) ScanRange(start, end []byte, isReverse bool, visit Visitor) {
+	countBelow := func(bound []byte) int {
+		return sort.Search(len(l.entries), func(i int) bool { return bytes.Compare(l.getKey(&l.entries[i]), bound) >= 0 })
+	}
+	if isReverse {
+		for i := countBelow(end) - 1; i >= 0 && bytes.Compare(l.getKey(&l.entries[i]), start) >= 0 && visit(l.GetPosting(i)); i-- {
+		}
+		return
+	}
+	for i := countBelow(start); i < len(l.entries) && bytes.Compare(l.getKey(&l.entries[i]), end) < 0 && visit(l.GetPosting(i)); i++ {
+	}
+}
