@@ -204,10 +204,8 @@ func (s *Service) checkSpace(copyID protocol.CopyID, manifest *repository.ShardM
 		return nil
 	}
 	size := manifest.Records.Size
-	for _, run := range manifest.Contents.Runs {
-		for _, table := range run.Tables {
-			size += table.Size
-		}
+	for _, table := range manifest.Contents.ListTables() {
+		size += table.Size
 	}
 	if size > unreservedSize {
 		return fmt.Errorf("the shard has size=%d, which exceeds unreservedSize=%d", size, unreservedSize)

@@ -24,7 +24,7 @@ func TestViewGetsNoRowOfNewerTables(t *testing.T) {
 		return append(AppendValueHeader(nil, &protocol.Entry{Position: protocol.Position{Term: 1, SeqNo: seqNo}, Version: seqNo}), "{}"...)
 	}
 	buildUpdates := func(seqNo uint64) []Update {
-		update := Update{Copy: 1, State: CopyState{Shard: 1}, Table: s.CreateTable(1)}
+		update := Update{Copy: 1, State: CopyState{Shard: 1}, Table: s.CreateTable(1, 1)}
 		update.State.Applied = protocol.Position{Term: 1, SeqNo: seqNo}
 		testutil.RequireNoError(t, update.Table.Add(key, buildValue(seqNo)))
 		testutil.RequireNoError(t, update.Table.Finish(update.State))

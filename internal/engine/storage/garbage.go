@@ -146,7 +146,7 @@ func (s *Store) getSampleKeyCount(r *run) int {
 // sampleRun chooses one record in each of keyCount equal parts of the run's files.
 func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
 	sample, random := &keySample{}, rand.New(rand.NewPCG(r.LastSeqNo, r.LiveSize))
-	tables, tableOffset, runSize := r.tables, 0.0, float64(r.getStoredSize())
+	tables, tableOffset, runSize := r.tables, 0.0, float64(sumTableSizes(r.Tables))
 	var cursor table.Cursor
 	job := background.StartJob(s.lifetime, background.PriorityNormal, nil)
 	defer job.Finish()

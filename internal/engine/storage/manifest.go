@@ -48,6 +48,13 @@ type Run struct {
 	// already, and were kept only because an earlier run has their key.
 	LiveCount, LiveSize, TombstoneSize uint64
 	LastTombstoneSeqNo                 uint64
+	// Postings needs cluster version 5.
+	Postings Postings `json:",omitzero"`
+}
+
+// ListTables returns the tables of the run's records, and then those of its postings.
+func (r *Run) ListTables() []table.Info {
+	return slices.Concat(r.Tables, r.Postings.Tables)
 }
 
 // Encode returns the input of ReadManifest.
@@ -83,7 +90,7 @@ func ReadManifest(input io.Reader) (*Manifest, error) {
 // ListTables returns the tables of all runs.
 func (m *Manifest) ListTables() (infos []table.Info) {
 	for _, r := range m.Runs {
-		infos = append(infos, r.Tables...)
+		infos = append(infos, r.ListTables()...)
 	}
 	return infos
 }
@@ -99,7 +106,7 @@ func (m *Manifest) Validate() error {
 		isInvalid := func(info table.Info) bool {
 			return len(info.LastKey) == 0 || int64(info.FilterLineCounts[0])+int64(info.FilterLineCounts[1]) > info.Size/table.LineSize
 		}
-		if r.LastSeqNo <= previousSeqNo || r.LastSeqNo > m.Summary.Applied.SeqNo || r.IsExternal != (len(r.Tables) == 0) || slices.ContainsFunc(r.Tables, isInvalid) {
+		if r.LastSeqNo <= previousSeqNo || r.LastSeqNo > m.Summary.Applied.SeqNo || r.IsExternal != (len(r.Tables) == 0) || slices.ContainsFunc(r.ListTables(), isInvalid) {
 			return fmt.Errorf("run %d of the manifest, with LastSeqNo=%d, is invalid", i, r.LastSeqNo)
 		}
 		previousSeqNo = r.LastSeqNo

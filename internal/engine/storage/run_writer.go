@@ -16,7 +16,8 @@ type runWriter struct {
 	purgeHorizon, expiryHorizon uint64
 	run                         Run
 	// current writes the last of run.Tables, or is nil.
-	current *table.Writer
+	current  *table.Writer
+	postings *postingWriter
 }
 
 // createFile starts the run's next table.
@@ -48,6 +49,9 @@ func (w *runWriter) addRecord(key protocol.Key, value []byte) error {
 	// An invisible record only hides an earlier one, so another merge would not remove it.
 	if isLive && seqNo > w.expiryHorizon {
 		w.run.LiveCount, w.run.LiveSize = w.run.LiveCount+1, w.run.LiveSize+size
+		if err := w.postings.addDocument(key, value, seqNo); err != nil {
+			return err
+		}
 	} else if !isLive && seqNo > w.purgeHorizon {
 		w.run.TombstoneSize += size
 	}
@@ -67,15 +71,21 @@ func (w *runWriter) finishTable() error {
 	return err
 }
 
+// finishRun follows the last record.
+func (w *runWriter) finishRun() (err error) {
+	if err = w.finishTable(); err == nil && w.postings != nil && len(w.run.Tables) > 0 {
+		w.run.Postings, err = w.postings.finishTables()
+		w.postings = nil
+	}
+	return err
+}
+
 // getWrittenSize returns the size of the run's files so far.
 func (w *runWriter) getWrittenSize() (size int64) {
 	if w.current != nil {
 		size = w.current.GetSize()
 	}
-	for _, info := range w.run.Tables {
-		size += info.Size
-	}
-	return size
+	return size + sumTableSizes(w.run.Tables) + sumTableSizes(w.run.Postings.Tables) + w.postings.getWrittenSize()
 }
 
 // openRuns returns the finished run, or nothing if it has no record.
@@ -88,8 +98,7 @@ func (w *runWriter) openRuns() []*run {
 
 func (w *runWriter) discardFiles() {
 	_ = w.finishTable()
-	for _, info := range w.run.Tables {
-		w.store.deleter.deleteNow(w.store.getTablePath(w.copyID, info.Number))
-	}
-	w.run.Tables = nil
+	w.postings.discardFiles()
+	w.store.deleteUnlistedTables(w.copyID, w.run.ListTables())
+	w.run.Tables, w.run.Postings = nil, Postings{}
 }

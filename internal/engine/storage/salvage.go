@@ -11,6 +11,7 @@ import (
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
+	"syncset/internal/query/postings"
 )
 
 // Salvager reads what is left of the copies in a directory. It needs no manifest, and changes no file.
@@ -65,6 +66,9 @@ func (s *Salvager) ReadSummary(copyID protocol.CopyID) (summary partition.Summar
 // quarantined tables too. The argument of visit is valid only during the call. The errors name what was skipped.
 func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.Document)) (err error) {
 	visitRecord := func(key protocol.Key, value []byte) error {
+		if postings.IsPostingKey(key) {
+			return nil
+		}
 		document, err := DecodeValue(key, value)
 		if err == nil {
 			visit(&document)

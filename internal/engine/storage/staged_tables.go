@@ -199,10 +199,18 @@ func (s *Store) writeStagedTable(copyID protocol.CopyID, info table.Info, input 
 
 // AdoptRun adds a run of another copy, whose tables StageTable has completed. They are then no longer staged.
 func (w *TableWriter) AdoptRun(source Run) error {
-	s, last := w.store, w.runs[len(w.runs)-1]
-	last.run, w.hasCopiedTables = source, true
-	last.run.Tables = nil
-	for _, info := range source.Tables {
+	last := w.runs[len(w.runs)-1]
+	last.run, last.postings, w.hasCopiedTables = source, nil, true
+	last.run.Tables, last.run.Postings.Tables = nil, nil
+	if err := errors.Join(w.adoptTables(&last.run.Tables, source.Tables), w.adoptTables(&last.run.Postings.Tables, source.Postings.Tables)); err != nil {
+		return err
+	}
+	return w.EndRun(source.LastSeqNo)
+}
+
+func (w *TableWriter) adoptTables(adopted *[]table.Info, infos []table.Info) error {
+	s := w.store
+	for _, info := range infos {
 		staged, err := s.takeStagedTable(w.copyID, info.Hash), errNotStaged
 		if info.Number = s.lastTableNumber.Add(1); staged.isVerified {
 			err = s.fileSystem.Rename(staged.path, s.getTablePath(w.copyID, info.Number))
@@ -211,7 +219,7 @@ func (w *TableWriter) AdoptRun(source Run) error {
 			s.deleteStagedTable(staged)
 			return err
 		}
-		last.run.Tables = append(last.run.Tables, info)
+		*adopted = append(*adopted, info)
 	}
-	return w.EndRun(source.LastSeqNo)
+	return nil
 }
