@@ -9,8 +9,8 @@ func (s *Shard) Clone() *Shard {
 		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
 		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
 		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring, DiscardCount: s.DiscardCount,
-		UnverifiedTerm: s.UnverifiedTerm,
-		LogStart:       bytes.Clone(s.LogStart), BaseCopies: cloneCopies(s.BaseCopies),
+		UnverifiedTerm: s.UnverifiedTerm, SnapshotTerm: s.SnapshotTerm, SnapshotSeqNo: s.SnapshotSeqNo,
+		LogStart: bytes.Clone(s.LogStart), BaseCopies: cloneCopies(s.BaseCopies),
 		RestoredTerm: s.RestoredTerm, RestoredSeqNo: s.RestoredSeqNo, RestoredHistoryNumber: s.RestoredHistoryNumber, unknownFields: bytes.Clone(s.unknownFields),
 	}
 }
