@@ -36,15 +36,20 @@ var mergeMutations = map[string]patch{
 }
 
 func TestMergeMutationsAreDetected(t *testing.T) {
-	for name, p := range mergeMutations {
+	requireModelViolations(t, mergeMutations, "recordmerge", mergeViolationPattern)
+}
+
+// requireModelViolations runs the model tests of a package under internal/core with each of mutations.
+func requireModelViolations(t *testing.T, mutations map[string]patch, packageName string, violationPattern *regexp.Regexp) {
+	for name, p := range mutations {
 		t.Run(name, func(t *testing.T) {
 			overlayPath := writeOverlay(t, []patch{p})
 			if os.Getenv(enablingVariable) == "" {
 				t.Skipf("the patch applies; set %s=1 to build and run it", enablingVariable)
 			}
 			t.Parallel()
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "../../internal/core/recordmerge", "-run", "^TestModel").CombinedOutput()
-			violation := mergeViolationPattern.Find(output)
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "../../internal/core/"+packageName, "-run", "^TestModel").CombinedOutput()
+			violation := violationPattern.Find(output)
 			if err == nil || violation == nil {
 				t.Fatalf("the model reports no violation (exit: %v):\n%s", err, output)
 			}
