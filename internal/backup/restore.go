@@ -144,13 +144,13 @@ func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfe
 	for _, table := range tables {
 		remainingSize += table.Size
 	}
-	checkChunk, releaseSpace, err := j.ReserveSpace(j.copyID, remainingSize)
+	allocation, err := j.Space.AllocateCopy(j.copyID, remainingSize, 0)
 	if err != nil {
 		j.status.lacksSpace = true
 		return err
 	}
-	defer releaseSpace()
-	transfer.CheckDownloadStep = checkChunk
+	defer allocation.Release()
+	transfer.CheckDownloadStep = allocation.RecordWrite
 	err = transfer.DownloadTables(ctx, manifest, tables, func(table engine.TableInfo, content io.Reader) error {
 		err := j.Engine.StageTable(j.copyID, table, content)
 		if err == nil {

@@ -197,7 +197,7 @@ func (j restoreJob) canLoadCopy(ctx context.Context, nodeID protocol.NodeID, cop
 
 // checkSpace returns nil if copyID has reserved its space or holds its data, or if the shard of manifest fits.
 func (s *Service) checkSpace(copyID protocol.CopyID, manifest *repository.ShardManifest) error {
-	reservedSizes, unreservedSize := s.ListReservations()
+	reservedSizes, unreservedSize := s.Space.ListIncomingCopies()
 	if _, isReserved := reservedSizes[copyID]; isReserved {
 		return nil
 	} else if _, loadedSize := s.Engine.GetCopyStats(copyID); loadedSize > 0 {

@@ -13,6 +13,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	"syncset/internal/service"
 	"syncset/internal/testutil"
@@ -124,7 +125,7 @@ func TestCopyWithoutSpaceIsExcludedOnlyIfOtherNodesCanLoadIt(t *testing.T) {
 				f, job := newExclusionFixture(t, nil, true)
 				shard := f.node.state.GetShard(1)
 				shard.InSync, shard.MinInSyncCopies, shard.PrimaryCopyId = shard.InSync[:test.memberCount], uint32(min(2, test.memberCount)), job.copyID
-				f.ReserveSpace = func(protocol.CopyID, int64) (func(int) error, func(), error) { return nil, nil, errors.New("no space") }
+				f.Space = &diskspace.Allocator{MeasureUsage: func() diskspace.Usage { return diskspace.Usage{FreeSize: -1} }}
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				var report *protocol.RestoreReport
@@ -149,7 +150,11 @@ func TestManifestCheckRequiresSpace(t *testing.T) {
 		unreservedSize int64
 		hasSpace       bool
 	}{{nil, 1 << 20, true}, {nil, -1, false}, {map[protocol.CopyID]int64{2: 1}, -1, false}, {map[protocol.CopyID]int64{1: 1}, -1, true}} {
-		f.ListReservations = func() (map[protocol.CopyID]int64, int64) { return test.reservedSizes, test.unreservedSize }
+		f.Space = &diskspace.Allocator{MeasureUsage: func() diskspace.Usage { return diskspace.Usage{FreeSize: test.unreservedSize} }}
+		for copyID, size := range test.reservedSizes {
+			_, err := f.Space.Allocate(diskspace.Usage{FreeSize: size}, diskspace.Request{Priority: diskspace.PriorityCopy, Copy: copyID, Size: size})
+			testutil.RequireNoError(t, err)
+		}
 		response := f.HandleRequest(t.Context(), &service.RepositoryRequest{
 			Operation: service.RepositoryCheckManifest, Repository: f.location, Snapshot: &service.Backup{ID: job.restore.SnapshotId}, Name: "scans", CopyID: 1,
 		})

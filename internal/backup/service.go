@@ -17,6 +17,7 @@ import (
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	"syncset/internal/service"
 	"syncset/internal/timeutil"
@@ -42,10 +43,8 @@ type Options struct {
 	Node   Node
 	Engine *engine.Engine
 	Config *repository.Config
-	// ListReservations and ReserveSpace are those of recovery.Service.
-	ListReservations func() (sizes map[protocol.CopyID]int64, unreservedSize int64)
-	ReserveSpace     func(copyID protocol.CopyID, size int64) (checkChunk func(size int) error, release func(), err error)
-	Logger           *slog.Logger
+	Space  *diskspace.Allocator
+	Logger *slog.Logger
 }
 
 // Service is safe for concurrent use.

@@ -61,7 +61,7 @@ func startReplay(t *testing.T, h *history, random *rand.Rand) *replay {
 func (r *replay) openEngine(disk *testDisk) {
 	r.memoryDisk, r.disk, r.maxChunkSize = disk, newFiniteDisk(r.t, disk), max(r.maxChunkSize, r.tuning.ChunkSize)
 	r.e = openTestEngine(r.t, errorfs.Wrap(r.disk, errorfs.InjectorFunc(r.injectError)), r.memoryBudget, func(options *Options) {
-		options.tuning, options.GetDiskReserve = r.tuning, func(uint64) uint64 { return uint64(r.diskReserve) }
+		options.tuning, options.Space = r.tuning, newAllocator(r.disk, func() int64 { return r.diskReserve })
 	})
 }
 

@@ -14,8 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine/storage"
 )
+
+func newAllocator(disk vfs.FS, getWatermark func() int64) *diskspace.Allocator {
+	return &diskspace.Allocator{MeasureUsage: func() diskspace.Usage {
+		usage, _ := disk.GetDiskUsage(testDirectory)
+		return diskspace.Usage{FreeSize: int64(usage.AvailBytes), Watermark: getWatermark()}
+	}}
+}
 
 func setShortRetry(options *Options) {
 	options.RetryInterval = 10 * time.Millisecond
@@ -63,7 +71,7 @@ func TestMergesThatLackSpaceDoNotDelayOneThatFreesIt(t *testing.T) {
 func TestMergeLeavesTheDiskReserve(t *testing.T) {
 	const reservedSize = 4 << 20
 	disk, random, m := newFiniteDisk(t, vfs.NewMem()), rand.New(rand.NewPCG(2, 0)), newModel(nil)
-	e := openTestEngine(t, disk, 0, setShortRetry, func(options *Options) { options.GetDiskReserve = func(uint64) uint64 { return reservedSize } })
+	e := openTestEngine(t, disk, 0, setShortRetry, func(options *Options) { options.Space = newAllocator(disk, func() int64 { return reservedSize }) })
 	e.CreateCopy(testShard, 1)
 	e.Apply(1, m.appendScans(random, 0, 100, 10_000))
 	e.flushThrough(t, 1, m.getSeqNo())

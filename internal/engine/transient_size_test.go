@@ -14,14 +14,14 @@ func TestTransientSizeCoversTheOutputOfARunningMerge(t *testing.T) {
 	var maxTransientSize atomic.Int64
 	e := openTestEngine(t, disk, 0, func(options *Options) {
 		options.MergeStepSize = 16 << 10
-		options.GetDiskReserve = func(uint64) uint64 { // A merge calls it after each step.
+		options.Space = newAllocator(disk, func() int64 { // A merge calls it after each step.
 			if e := observed.Load(); e != nil {
 				if size := e.GetTransientSize(); size > maxTransientSize.Load() {
 					maxTransientSize.Store(size)
 				}
 			}
 			return 0
-		}
+		})
 	})
 	e.CreateCopy(testShard, 1)
 	e.Apply(1, m.appendScans(random, 0, 100, 10_000))

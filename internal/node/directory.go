@@ -118,7 +118,7 @@ func (d *dataDirectory) createIdentity() error {
 	return d.saveIdentity()
 }
 
-// prepareStorage frees the reserves, and refuses a registered node that has lost its engine or log.
+// prepareStorage refuses a registered node that has lost its engine or log.
 // Its copies would return under their ids, without acknowledged writes.
 func (d *dataDirectory) prepareStorage() error {
 	for _, name := range []string{engineDirectoryName, logDirectoryName} {
@@ -128,7 +128,7 @@ func (d *dataDirectory) prepareStorage() error {
 				"empty the directory to rebuild the node", d.path, name)
 		}
 	}
-	return errors.Join(os.RemoveAll(filepath.Join(d.path, startupReserveName)), os.RemoveAll(filepath.Join(d.path, flushReserveName)))
+	return nil
 }
 
 func (d *dataDirectory) saveIdentity() error {

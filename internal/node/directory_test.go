@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"syncset/internal/diskspace"
 	"syncset/internal/testutil"
 )
 
@@ -127,11 +128,14 @@ func TestRegisteredNodeNeedsItsEngineAndLog(t *testing.T) {
 }
 
 func TestStartupReserveIsFreedBeforeStorageOpens(t *testing.T) {
-	directory := openTestDirectory(t, t.TempDir())
-	path := filepath.Join(directory.path, startupReserveName)
-	requireNoError(t, allocateFile(path, startupReserveSize))
-	requireNoError(t, directory.prepareStorage())
-	if _, err := os.Stat(path); !os.IsNotExist(err) {
-		t.Fatalf("Stat returned %v, expected that %s is removed", err, path)
+	options := newMinimalOptions()
+	options.DataDirectory = t.TempDir()
+	// The node creates the reserve again, but not this directory.
+	path := filepath.Join(options.DataDirectory, diskspace.StartupReserveName, "content")
+	requireNoError(t, openTestDirectory(t, options.DataDirectory).close())
+	requireNoError(t, os.MkdirAll(path, 0o700))
+	startUnregisteredNode(t, options)
+	if _, err := os.Stat(path); err == nil {
+		t.Fatalf("%s exists, expected that it is removed", path)
 	}
 }

@@ -10,10 +10,13 @@ import (
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 )
 
 const (
 	diskSpaceInterval = 250 * time.Millisecond
+	// startDuration is how long a started node may use the space of its reserve, for a log segment and a flush.
+	startDuration = time.Second
 	// Writes are refused below the watermark: the smaller of Options.DiskReserve and 1/reservedSpaceDivisor of the
 	// disk, which leaves room for flushes and compactions.
 	reservedSpaceDivisor = 10
@@ -30,26 +33,18 @@ const (
 )
 
 func (s *storage) monitorDiskSpace() {
-	var flushReserveSize int64
+	defer s.reserves.ReleaseFlushReserve()
 	startTime := time.Now()
 	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
-		availableSize := s.measureDiskSpace() // It includes log segments that only a flush can release.
-		freeSize := int64(s.health.diskFreeBytes.Load())
-		availableSize = min(availableSize, freeSize)
-		if time.Since(startTime) >= reserveReclaimDelay && s.log.HasWritableSegment() && !s.engine.HasUnflushedExpiry() {
-			freeSize -= s.reclaimReserve(freeSize - s.engine.GetBufferedSize())
-		}
-		s.adjustReserve(availableSize, freeSize, s.engine.GetBufferedSize(), s.engine.HasUnflushedExpiry())
-		if s.isLocalDiskFull() {
-			availableSize = 0
-		}
-		flushReserveSize = s.resizeFlushReserve(flushReserveSize, availableSize)
+		s.reserves.AdjustSizes(s.measureDiskUsage(), diskspace.Demand{
+			BufferedSize: s.engine.GetBufferedSize(), IsFlushBlocked: s.engine.IsFlushBlocked(), HasUnflushedExpiry: s.engine.HasUnflushedExpiry(),
+			IsStarting: time.Since(startTime) < startDuration || !s.log.HasWritableSegment(),
+		})
 		// The log cannot be trimmed before a flush, which needs space of its own.
 		if uint64(s.engine.GetBufferedSize()) > s.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
 			s.engine.RequestFlush()
 		}
 	}
-	s.resizeFlushReserve(flushReserveSize, 0)
 }
 
 // lacksInodes is false on a file system that reports no limit.
@@ -58,34 +53,33 @@ func lacksInodes(path string) bool {
 	return syscall.Statfs(path, &usage) == nil && usage.Ffree < min(maxInodeWatermark, usage.Files/reservedSpaceDivisor)
 }
 
-func (o *Options) getWatermark(diskSize uint64) uint64 {
-	return min(uint64(o.DiskReserve), diskSize/reservedSpaceDivisor)
-}
-
-// measureDiskSpace updates the node's health and the log's size limit, and returns the bytes that new copies may
-// take. The retained log and new copies stop half a watermark early, so that neither causes writes to be refused.
-func (s *storage) measureDiskSpace() (availableSize int64) {
-	usage, err := vfs.Default.GetDiskUsage(s.options.DataDirectory)
+// measureDiskUsage also updates the node's health, and limits the log to the spare space.
+func (s *storage) measureDiskUsage() diskspace.Usage {
+	measured, err := vfs.Default.GetDiskUsage(s.options.DataDirectory)
 	if err != nil {
 		s.options.Logger.Warn("cannot read free disk space", "error", err)
-		return 0
+		return diskspace.Usage{FreeSize: int64(s.health.diskFreeBytes.Load())}
 	}
-	s.health.diskFreeBytes.Store(usage.AvailBytes)
-	watermark := s.options.getWatermark(usage.TotalBytes)
-	isOutOfInodes := lacksInodes(s.options.DataDirectory)
-	if isFull := usage.AvailBytes < watermark || isOutOfInodes; s.health.isDiskFull.Swap(isFull) != isFull {
-		s.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
-			"free_bytes", usage.AvailBytes, "watermark_bytes", watermark, "lacks_inodes", isOutOfInodes)
+	usage := diskspace.Usage{
+		FreeSize: int64(measured.AvailBytes), Watermark: min(s.options.DiskReserve, int64(measured.TotalBytes/reservedSpaceDivisor)),
+		LacksInodes: lacksInodes(s.options.DataDirectory),
 	}
-	availableSize = int64(usage.AvailBytes) - int64(watermark+watermark/2)
-	return availableSize + s.log.LimitGrowth(availableSize)
+	s.health.diskFreeBytes.Store(measured.AvailBytes)
+	if s.health.isDiskFull.Swap(usage.IsFull()) != usage.IsFull() {
+		s.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", usage.IsFull(),
+			"free_bytes", usage.FreeSize, "watermark_bytes", usage.Watermark, "lacks_inodes", usage.LacksInodes)
+	}
+	if log := s.openedLog.Load(); log != nil {
+		usage.TrimmableSize = log.LimitGrowth(usage.GetSpareSize())
+	}
+	return usage
 }
 
 // sendDiskReports tells the control plane which copies fit on this node.
 func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
 		report := &protocol.DiskReport{TransientSize: s.engine.GetTransientSize()}
-		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
+		report.CopySizes, report.AvailableSize = s.space.ListIncomingCopies()
 		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {
 			s.discardUnneededTables(s.states.GetState(), copyID)
@@ -93,7 +87,8 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 			if size := int64(copySize) + s.engine.GetStagedSizes(copyID).GetTotal(); size >= minReportedCopySize {
 				report.CopySizes[copyID] = max(size, report.CopySizes[copyID])
 			}
-			if size := int64(s.engine.GetStoredSize(copyID)); size >= minReportedCopySize && placement.AddGrowthMargin(size) > report.AvailableSize {
+			// An outdated copy of any size has a lower priority than its replacement.
+			if size := int64(s.engine.GetStoredSize(copyID)); size > 0 && placement.AddGrowthMargin(size) > report.AvailableSize {
 				oversizedIDs = append(oversizedIDs, copyID)
 			}
 		}

@@ -46,7 +46,7 @@ func Start(options Options) (*Node, error) {
 	// Like the HTTP server, the backup service is a client of service.Backend.
 	s.backup = backup.NewService(backup.Options{
 		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, Logger: options.Logger,
-		ListReservations: s.recovery.ListReservations, ReserveSpace: s.recovery.ReserveSpace,
+		Space: &s.space,
 	})
 	voterReports := openVoterReportStore(options.DataDirectory, options.Logger)
 	s.savedStates.saveFloor = voterReports.saveLatestReport

@@ -167,7 +167,7 @@ func (s *storage) writeWithReserve(write func() error) error {
 		if !datadir.IsDiskFull(err) || !s.tasks.sleepUnlessClosed(diskSpaceInterval) {
 			return err
 		}
-		s.shrinkReserve(0)
+		s.reserves.LendStartupReserve()
 	}
 }
 
@@ -193,7 +193,7 @@ func (s *storage) saveStateVersion(ctx context.Context, version uint64) error {
 	}
 	err := s.savedStates.saveState(s.acceptedState.Load)
 	if datadir.IsDiskFull(err) {
-		s.shrinkReserve(0)
+		s.reserves.LendStartupReserve()
 		return s.savedStates.saveState(s.acceptedState.Load)
 	}
 	return err

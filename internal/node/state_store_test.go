@@ -9,6 +9,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/testutil"
 )
 
@@ -73,11 +74,11 @@ func TestFormatVersionIsRaisedWithTheStartupReserve(t *testing.T) {
 	s := startUnregisteredNode(t, options).role.(*storage)
 	directory := s.directory
 	requireNoError(t, directory.bindToCluster("cluster"))
-	s.restoreReserve()
+	s.reserves.AdjustSizes(s.measureDiskUsage(), diskspace.Demand{})
 	// Each write of the identity fails with ENOSPC, until the reserve's file has been truncated.
-	temporaryPath, reservePath := filepath.Join(directory.path, identityFileName+".tmp"), filepath.Join(directory.path, startupReserveName)
+	temporaryPath, reservePath := filepath.Join(directory.path, identityFileName+".tmp"), filepath.Join(directory.path, diskspace.StartupReserveName)
 	requireNoError(t, os.Symlink("/dev/full", temporaryPath))
-	requireNoError(t, os.Truncate(reservePath, startupReserveSize)) // A preallocation leaves the file's size at zero.
+	requireNoError(t, os.Truncate(reservePath, diskspace.StartupReserveSize)) // A preallocation leaves the file's size at zero.
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			if info, err := os.Stat(reservePath); err == nil && info.Size() == 0 {

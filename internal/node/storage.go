@@ -17,6 +17,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/datadir"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	"syncset/internal/recovery"
 	"syncset/internal/scrub"
@@ -45,7 +46,10 @@ type storage struct {
 	backup    *backup.Service
 	scrubber  *scrub.Scrubber
 	health    healthMonitor
-	reserve   startupReserve
+	space     diskspace.Allocator
+	reserves  *diskspace.Reserves
+	// openedLog is log for the engine's goroutines, which can flush and merge before the log is open.
+	openedLog atomic.Pointer[wal.Log]
 
 	quarantine  *quarantineService
 	savedStates *stateStore
@@ -69,6 +73,10 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	if err := directory.prepareStorage(); err != nil {
 		return nil, nil, err
 	}
+	reserves, err := diskspace.OpenReserves(directory.path)
+	if err != nil {
+		return nil, nil, err
+	}
 	usage, err := vfs.Default.GetDiskUsage(directory.path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read the size of the disk: %w", err)
@@ -76,7 +84,8 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	options := env.options
 	options.applyDiskDefaults(usage.TotalBytes)
 	options.Logger.Info("resource limits", "memory_budget", options.MemoryBudget, "scrub_rate", options.ScrubRate, "log_retention_size", options.LogRetentionSize)
-	s = &storage{environment: env, directory: directory, endpoint: endpoint}
+	s = &storage{environment: env, directory: directory, endpoint: endpoint, reserves: reserves}
+	s.space.MeasureUsage = s.measureDiskUsage
 	s.savedStates, err = openStateStore(directory.path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the saved cluster state: %w", err)
@@ -93,7 +102,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	s.recovery = recovery.NewService(recovery.Options{
 		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
-		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
+		WaitUntilObsolete: s.waitUntilSnapshotObsolete, Space: &s.space,
 		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent,
 		CanResume: func() bool { return s.states.GetState().HasVersion(recovery.VersionResumableTransfers) },
 	})
@@ -130,13 +139,11 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	var stored []engine.StoredCopy
 	var err error
 	fileSystem := monitoredFS{FS: datadir.FileSystem, monitor: &s.health.reads}
-	// The engine can flush before the log is open.
-	var openedLog atomic.Pointer[wal.Log]
 	s.engine, stored, err = engine.Open(engine.Options{
 		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
-		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100, GetDiskReserve: s.options.getWatermark,
+		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100, Space: &s.space,
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
-			if log := openedLog.Load(); log != nil {
+			if log := s.openedLog.Load(); log != nil {
 				log.MarkFlushed(flushed)
 			}
 		},
@@ -164,7 +171,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		return nil, fmt.Errorf("open log: %w", err)
 	}
 	s.log = log
-	openedLog.Store(log)
+	s.openedLog.Store(log)
 	for id, loggedCopy := range logged {
 		if loggedCopy.IsDamaged {
 			logDamagedIDs = append(logDamagedIDs, id)

@@ -87,7 +87,7 @@ func TestObsoleteTransferIsCanceled(t *testing.T) {
 }
 
 func TestCopyThatDoesNotFitIsRefusedBeforeItsTransfer(t *testing.T) {
-	sender, receiver := startNode(t, Options{}), startNode(t, Options{GetAvailableSize: func() int64 { return sourceSize / 2 }})
+	sender, receiver := startNode(t, Options{}), startNode(t, Options{Space: newAllocator(func() int64 { return sourceSize / 2 })})
 	requireErrorContains(t, <-sender.startSending(t.Context(), receiver, 2), "but the disk has room for 524288")
 	receiver.requireEnd(t, protocol.Position{})
 	if _, bytesSent := sender.GetStats(); bytesSent != 0 {
@@ -99,22 +99,7 @@ func TestInstallationEndsBeforeOtherWritesFillTheDisk(t *testing.T) {
 	var availableSize atomic.Int64
 	availableSize.Store(2 * sourceSize)
 	sender := startNode(t, Options{})
-	receiver := startNode(t, Options{GetAvailableSize: func() int64 { return availableSize.Add(-4 * maxChunkSize) }})
+	receiver := startNode(t, Options{Space: newAllocator(func() int64 { return availableSize.Add(-4 * maxChunkSize) })})
 	requireErrorContains(t, <-sender.startSending(t.Context(), receiver, 2), "no room for the rest of copy 2")
 	receiver.requireEnd(t, protocol.Position{})
-}
-
-func TestConcurrentInstallationsShareTheAvailableSpace(t *testing.T) {
-	n := startNode(t, Options{GetAvailableSize: func() int64 { return 100 }})
-	checkChunk, err := n.space.reserveSpace(2, 60, 0)
-	requireNoError(t, err)
-	_, err = n.space.reserveSpace(3, 60, 0)
-	requireErrorContains(t, err, "has room for 40")
-	requireNoError(t, checkChunk(10))
-	if sizes, unreservedSize := n.ListReservations(); sizes[2] != 60 || unreservedSize != 50 {
-		t.Fatalf("sizes=%v and unreservedSize=%d, expected 60 for copy 2 and 50", sizes, unreservedSize)
-	}
-	n.space.releaseSpace(2)
-	_, err = n.space.reserveSpace(3, 60, 0)
-	requireNoError(t, err)
 }

@@ -60,14 +60,14 @@ func (f *resumeFixture) startSender() *testNode {
 func (f *resumeFixture) startReceiver(disk *vfs.MemFS) *testNode {
 	interrupt, interrupted := make(chan struct{}), make(chan struct{})
 	return startNodeOnDisk(f.t, disk, Options{
-		GetAvailableSize: func() int64 {
+		Space: newAllocator(func() int64 {
 			if f.remainingChunkCount.Add(-1) == 0 {
 				f.onInterrupt()
 				interrupt <- struct{}{}
 				<-interrupted
 			}
 			return f.availableSize.Load()
-		},
+		}),
 		WaitUntilObsolete: func(ctx context.Context, _ protocol.CopyID, _ uint64) {
 			select {
 			case <-interrupt:

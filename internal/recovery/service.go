@@ -19,6 +19,7 @@ import (
 
 	"syncset/internal/background"
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	"syncset/internal/timeutil"
 	"syncset/internal/transport"
@@ -69,8 +70,8 @@ type Options struct {
 	IsUrgent func(target protocol.CopyID) bool
 	// CanResume, if set, reports whether all nodes have VersionResumableTransfers.
 	CanResume func() bool
-	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
-	GetAvailableSize func() int64
+	// Space admits incoming copies.
+	Space *diskspace.Allocator
 }
 
 // directionLimits bound either the outgoing or the incoming transfers. The directions are
@@ -96,7 +97,6 @@ type Service struct {
 	snapshotsSent, bytesSent atomic.Uint64
 	// stalledCount counts the engine calls that have stalled and not yet returned.
 	stalledCount atomic.Int32
-	space        spaceReservations
 	holds        tableHolds
 
 	// mutex orders the start of a transfer with the end of lifetime.
@@ -114,7 +114,6 @@ func NewService(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Service{options: options, outgoing: newDirectionLimits(&options), incoming: newDirectionLimits(&options)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.space = spaceReservations{getAvailableSize: options.GetAvailableSize, byCopy: map[protocol.CopyID]*reservation{}}
 	s.holds.byTransfer = map[transferKey]*tableHold{}
 	s.replayThrottle = newReplayThrottle(options.BytesPerSecond)
 	s.handleService(transport.ServiceSnapshot, s.receiveSnapshot)
@@ -305,14 +304,16 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	}
 	defer func() {
 		// The space is needed for writes, and the control plane moves only a copy of which little has arrived.
-		if errors.Is(err, errNoSpace) {
+		if errors.Is(err, diskspace.ErrNoSpace) {
 			s.options.Engine.DiscardStagedTables(request.target)
 		}
 	}()
-	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64)), stagedSize); err != nil {
+	allocation, err := s.options.Space.AllocateCopy(request.target, int64(min(request.size, math.MaxInt64)), stagedSize)
+	if err != nil {
 		return applied, err
 	}
-	defer s.space.releaseSpace(request.target)
+	defer allocation.Release()
+	peer.checkChunk = allocation.RecordWrite
 	if err := peer.writeFrame(frameAccepted, accepted); err != nil {
 		return applied, err
 	}

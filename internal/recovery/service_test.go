@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	"syncset/internal/testutil"
 	"syncset/internal/transport"
@@ -51,6 +52,10 @@ func openEngine(t *testing.T, disk vfs.FS, onFlushed func(map[protocol.CopyID]ui
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, e.Close()) })
 	return e
+}
+
+func newAllocator(getFreeSize func() int64) *diskspace.Allocator {
+	return &diskspace.Allocator{MeasureUsage: func() diskspace.Usage { return diskspace.Usage{FreeSize: getFreeSize()} }}
 }
 
 func startEndpoint(t *testing.T) *transport.Endpoint {
@@ -96,8 +101,8 @@ func startNodeOnDisk(t *testing.T, disk *vfs.MemFS, options Options) *testNode {
 	if options.WaitUntilObsolete == nil {
 		options.WaitUntilObsolete = func(ctx context.Context, _ protocol.CopyID, _ uint64) { <-ctx.Done() }
 	}
-	if options.GetAvailableSize == nil {
-		options.GetAvailableSize = func() int64 { return 100 * sourceSize }
+	if options.Space == nil {
+		options.Space = newAllocator(func() int64 { return 100 * sourceSize })
 	}
 	n.Service = NewService(options)
 	t.Cleanup(n.Close)

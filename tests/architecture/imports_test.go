@@ -18,7 +18,7 @@ import (
 // packages of its own layer or an inner one.
 var layers = [][]string{
 	{"internal/core"},
-	{"internal/background", "internal/certificates", "internal/channels", "internal/config", "internal/datadir", "internal/query", "internal/resources", "internal/service", "internal/testutil", "internal/timeutil", "internal/version"},
+	{"internal/background", "internal/certificates", "internal/channels", "internal/config", "internal/datadir", "internal/diskspace", "internal/query", "internal/resources", "internal/service", "internal/testutil", "internal/timeutil", "internal/version"},
 	{"internal/engine", "internal/metrics", "internal/quarantine", "internal/transport", "internal/wal"},
 	{"internal/backup", "internal/controller", "internal/recovery", "internal/scrub"},
 	{"internal/node"},

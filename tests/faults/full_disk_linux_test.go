@@ -104,6 +104,57 @@ func TestExpiryFreesADiskWithoutAFreeBlock(t *testing.T) {
 	f.waitUntilTablesAreDeleted(node)
 }
 
+// removeFreeSpace shrinks the node's small disk. Unlike a growing file, that takes all free space at once, so no early flush begins.
+func (f *fixture) removeFreeSpace(node *devcluster.Process) {
+	var usage syscall.Statfs_t
+	f.RequireNoError(syscall.Statfs(node.DataDirectory, &usage))
+	usedSize := (usage.Blocks - usage.Bfree) * uint64(usage.Bsize)
+	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", usedSize)))
+}
+
+func TestStartsWithBuffersThatDoNotFitKeepTheReserve(t *testing.T) {
+	t.Parallel()
+	f, node := startNodeWithSmallDisk(t)
+	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, "size=400m"))
+	f.writeHalfMiBDocuments(24, 24)
+	for range 3 {
+		node.Kill()
+		// Another program takes the space of the flush reserve too.
+		f.RequireNoError(os.RemoveAll(filepath.Join(node.DataDirectory, "flush-reserve")))
+		f.removeFreeSpace(node)
+		f.RequireNoError(node.Start())
+		testcluster.WaitUntil(t, func(ctx context.Context) error {
+			if err := f.RequireClient().SendJSON(ctx, http.MethodGet, "/scans/_doc/47", nil, nil); err != nil {
+				return err
+			}
+			if info, err := os.Stat(filepath.Join(node.DataDirectory, "startup-reserve")); err != nil || info.Size() < 3<<20 {
+				return errors.Join(err, errors.New("the startup reserve has less than 3 MiB"))
+			}
+			return nil
+		})
+	}
+}
+
+func TestExpiryFreesAFullDiskWithSmallOutdatedCopies(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	directory := t.TempDir()
+	mountSmallDisk(t, filepath.Join(directory, "node0"))
+	f := &fixture{t: t, Cluster: testcluster.Start(t, devcluster.Options{
+		DataDirectory: directory, NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--log-segment-size=1MiB"},
+	})}
+	f.RequireIndex("scans", 1, 2)
+	f.writeHalfMiBDocuments(0, 1)
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
+	node := f.GetNodes()[0]
+	f.fillDisk(node)
+	node.Kill()
+	f.writeHalfMiBDocuments(1, 1) // This removes the node's copy from the in-sync set.
+	f.RequireNoError(node.Start())
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.retention": "10s"}`)
+	f.waitUntilTablesAreDeleted(node)
+}
+
 func TestExpiryFreesAFullDiskAfterBufferedWrites(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
@@ -111,11 +162,7 @@ func TestExpiryFreesAFullDiskAfterBufferedWrites(t *testing.T) {
 	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, "size=128m"))
 	f.writeHalfMiBDocuments(24, 16)
 	time.Sleep(observationPeriod) // The node measures its buffers four times a second.
-	// Unlike a growing file, this takes all free space at once, so no early flush begins.
-	var usage syscall.Statfs_t
-	f.RequireNoError(syscall.Statfs(node.DataDirectory, &usage))
-	usedSize := (usage.Blocks - usage.Bfree) * uint64(usage.Bsize)
-	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", usedSize)))
+	f.removeFreeSpace(node)
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.retention": "10s"}`)
 	f.waitUntilTablesAreDeleted(node)
 }

@@ -170,7 +170,7 @@ func (s *Store) buildRun(copyID protocol.CopyID, v *version) (err error) {
 			return job.AddRecord(size)
 		} else if stepSize = 0; !s.isReplaceable(copyID, r, false) {
 			return errMergeObsolete
-		} else if space := s.measureDiskSpace(); space.freeSize < space.reservedSize {
+		} else if s.options.Space.MeasureUsage().IsFull() {
 			return ErrLacksSpace
 		}
 		return job.AddRecord(size)

@@ -40,7 +40,7 @@ func (s *Store) ListStagedPrefixes(copyID protocol.CopyID) (prefixes []*Manifest
 		}
 		prefix := *manifest
 		if index := slices.IndexFunc(manifest.Runs, func(r Run) bool {
-			return r.IsExternal || slices.ContainsFunc((&Manifest{Runs: []Run{r}}).ListTables(), isMissing)
+			return r.IsExternal || slices.ContainsFunc(r.ListTables(), isMissing)
 		}); index >= 0 {
 			prefix.Runs = prefix.Runs[:index]
 		}
