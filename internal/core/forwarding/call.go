@@ -35,6 +35,8 @@ type Call struct {
 	credit               flowcontrol.Credit
 	// isLargeWrite means that the current batch has at least minLargeWriteSize bytes.
 	isLargeWrite bool
+	// sharesBackoff means that the call waits in the sharedBackoff of its shard.
+	sharesBackoff bool
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
@@ -132,7 +134,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		call.requestNumber = call.attemptNumber
 	}
 	f.startAttemptTimer(call)
-	f.extendSharedBackoff(call)
+	f.advanceSharedBackoff(call)
 	f.inFlight[call.attemptNumber] = call
 	f.outgoingAttempt = protocol.Attempt{
 		Request: protocol.RequestID{Origin: f.origin, Number: call.requestNumber},
@@ -185,7 +187,7 @@ func (f *Forwarder) handleRefusal(call *Call, reply *protocol.AttemptReply) {
 	}
 	call.isOverloaded = reply.Status == protocol.AttemptOverloaded
 	f.scheduleRetry(call)
-	f.startSharedBackoff(call)
+	f.joinSharedBackoff(call)
 }
 
 func (f *Forwarder) scheduleRetry(call *Call) {
@@ -231,6 +233,7 @@ func (f *Forwarder) failCall(call *Call, outcome protocol.Outcome) {
 }
 
 func (f *Forwarder) completeCall(call *Call) {
+	f.leaveSharedBackoff(call)
 	lastIndex := len(f.calls) - 1
 	moved := f.calls[lastIndex]
 	moved.index, f.calls[call.index] = call.index, moved

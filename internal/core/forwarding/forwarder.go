@@ -69,8 +69,8 @@ type Forwarder struct {
 	primaryProbes map[protocol.ShardID]*primaryProbe
 	// confirmedIncarnations has the nodes that need no connection probe.
 	confirmedIncarnations map[protocol.NodeID]uint64
-	// sharedRetryTimes has, for each shard that refuses large writes, the time of their next retry.
-	sharedRetryTimes map[protocol.ShardID]time.Duration
+	// sharedBackoffs has the shards that refuse large writes.
+	sharedBackoffs map[protocol.ShardID]*sharedBackoff
 	// origin is the process's first incarnation, and incarnation its current one.
 	origin, incarnation uint64
 	// lastNumber numbers both requests and attempts.
@@ -91,7 +91,7 @@ func NewForwarder(nodeID protocol.NodeID, options Options, scheduler *flowcontro
 	return &Forwarder{
 		options: options, scheduler: scheduler, effects: effects, inFlight: map[uint64]*Call{}, primaryProbes: map[protocol.ShardID]*primaryProbe{},
 		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{}, confirmedIncarnations: map[protocol.NodeID]uint64{},
-		sharedRetryTimes: map[protocol.ShardID]time.Duration{},
+		sharedBackoffs: map[protocol.ShardID]*sharedBackoff{},
 	}
 }
 
@@ -231,7 +231,6 @@ func (f *Forwarder) Tick() {
 			f.sendAttempt(call)
 		}
 	})
-	f.deleteUnusedBackoffs()
 	f.reportStalledCalls()
 	if len(f.unresponsiveNodes) > 0 && f.now >= f.nextReportTime {
 		f.effects.SendToController(&protocol.NodeMessage{UnresponsiveNodeIds: f.unresponsiveNodes})

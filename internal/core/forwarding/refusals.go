@@ -1,10 +1,8 @@
 package forwarding
 
 import (
-	"maps"
+	"slices"
 	"time"
-
-	"syncset/internal/core/protocol"
 )
 
 // Each attempt is encoded and decoded by the event loops, even if it is then refused. So the large writes that a shard
@@ -13,34 +11,64 @@ import (
 // minLargeWriteSize is the size from which a batch shares its backoff.
 const minLargeWriteSize = 16 << 10
 
-// startSharedBackoff follows a refusal of call's attempt.
-func (f *Forwarder) startSharedBackoff(call *Call) {
-	if call.isLargeWrite {
-		f.sharedRetryTimes[call.Request.Shard] = max(f.sharedRetryTimes[call.Request.Shard], f.now+call.backoff)
-	}
+// sharedBackoff retries its calls in order of their refusals, because a refusal can depend on the batch, such as on its size.
+type sharedBackoff struct {
+	retryTime time.Duration
+	// calls is not empty. None of them has an attempt in flight.
+	calls []*Call
 }
 
-// awaitsSharedBackoff is false for a batch's first attempt, and for one in doubt, which a primary recognizes only for a limited time.
+// joinSharedBackoff follows a refusal of call's attempt.
+func (f *Forwarder) joinSharedBackoff(call *Call) {
+	if !call.isLargeWrite || call.sharesBackoff {
+		return
+	}
+	backoff := f.sharedBackoffs[call.Request.Shard]
+	if backoff == nil {
+		backoff = &sharedBackoff{retryTime: f.now + call.backoff}
+		f.sharedBackoffs[call.Request.Shard] = backoff
+	}
+	call.sharesBackoff, backoff.calls = true, append(backoff.calls, call)
+}
+
+// awaitsSharedBackoff is false for a batch in doubt, which a primary recognizes only for a limited time.
 func (f *Forwarder) awaitsSharedBackoff(call *Call) bool {
-	return call.isLargeWrite && call.backoff > 0 && call.inDoubtSince == 0 && f.now < f.sharedRetryTimes[call.Request.Shard]
+	if !call.sharesBackoff || call.backoff == 0 || call.inDoubtSince != 0 {
+		return false
+	}
+	backoff := f.sharedBackoffs[call.Request.Shard]
+	return backoff.calls[0] != call || f.now < backoff.retryTime
 }
 
-// extendSharedBackoff makes the other retries wait for the reply to the attempt that call is sending.
-func (f *Forwarder) extendSharedBackoff(call *Call) {
-	if call.isLargeWrite && f.sharedRetryTimes[call.Request.Shard] != 0 {
-		f.startSharedBackoff(call)
+// advanceSharedBackoff makes the other retries wait for the reply to the attempt that call is sending.
+func (f *Forwarder) advanceSharedBackoff(call *Call) {
+	if call.sharesBackoff {
+		f.sharedBackoffs[call.Request.Shard].retryTime = f.now + call.backoff
+		f.leaveSharedBackoff(call)
 	}
+}
+
+func (f *Forwarder) leaveSharedBackoff(call *Call) {
+	if !call.sharesBackoff {
+		return
+	}
+	backoff := f.sharedBackoffs[call.Request.Shard]
+	index := slices.Index(backoff.calls, call)
+	if backoff.calls = slices.Delete(backoff.calls, index, index+1); len(backoff.calls) == 0 {
+		delete(f.sharedBackoffs, call.Request.Shard)
+	}
+	call.sharesBackoff = false
 }
 
 // endSharedBackoff follows the completion of call's attempt.
 func (f *Forwarder) endSharedBackoff(call *Call) {
-	if call.isLargeWrite {
-		delete(f.sharedRetryTimes, call.Request.Shard)
+	if !call.isLargeWrite {
+		return
 	}
-}
-
-func (f *Forwarder) deleteUnusedBackoffs() {
-	maps.DeleteFunc(f.sharedRetryTimes, func(_ protocol.ShardID, retryTime time.Duration) bool {
-		return f.now-retryTime > f.options.AttemptTimeout
-	})
+	if backoff := f.sharedBackoffs[call.Request.Shard]; backoff != nil {
+		for _, waiting := range backoff.calls {
+			waiting.sharesBackoff = false
+		}
+		delete(f.sharedBackoffs, call.Request.Shard)
+	}
 }

@@ -55,3 +55,29 @@ func TestLargeWritesThatAwaitTheirRetryAreRefusedAfterTheOverloadTimeout(t *test
 		}
 	}
 }
+
+// The shard always refuses the largest batches, and refuses the others only at first.
+func TestBatchThatIsAlwaysRefusedDoesNotBlockOtherRetries(t *testing.T) {
+	for _, sendsNewBatches := range []bool{false, true} {
+		f := newCreditFixture()
+		calls := []*Call{f.submitWrites(1, time.Minute), f.submitCall(1, 2*writeSize, time.Minute), f.submitWrites(1, time.Minute)}
+		for ; f.now < f.options.OverloadTimeout/2; f.advanceTime(time.Millisecond) {
+			if sendsNewBatches && f.now%(10*time.Millisecond) == 0 {
+				f.submitCall(1, 2*writeSize, time.Minute)
+			}
+			for len(f.attempts) > 0 {
+				if attempt := f.attempts[0]; f.now > 4*f.options.MaxBackoff && attempt.Writes[0].GetSize() <= writeSize {
+					f.answerFirstAttempt()
+				} else {
+					f.attempts = f.attempts[1:]
+					f.HandleAttemptReply(&protocol.AttemptReply{Origin: 1, Number: attempt.Number, Status: protocol.AttemptOverloaded})
+				}
+			}
+		}
+		for _, index := range []int{0, 2} {
+			if outcome := calls[index].Request.WriteResults[0].Outcome; outcome != protocol.OutcomeOK {
+				t.Errorf("sendsNewBatches=%t: call %d has outcome=%v, expected OutcomeOK", sendsNewBatches, index, outcome)
+			}
+		}
+	}
+}
