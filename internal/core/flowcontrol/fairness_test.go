@@ -12,6 +12,7 @@ import (
 const clusterCapacity = 100_000
 
 // clientGroup is one kind of traffic of one sender. It is open-loop if rate is set, and closed-loop otherwise.
+// If both are set, the requests wait for one of the connections.
 type clientGroup struct {
 	sender, rate, connectionCount int
 	class                         Class
@@ -22,8 +23,8 @@ type clientGroup struct {
 	// timeout, unless zero, is when a client disconnects.
 	timeout time.Duration
 
-	sentCount, pendingCount, completedOperationCount, refusedCount int
-	latencies                                                      []time.Duration
+	unsentCount, sentCount, pendingCount, completedOperationCount, refusedCount int
+	latencies                                                                   []time.Duration
 }
 
 type clusterRequest struct {
@@ -45,6 +46,11 @@ type clusterModel struct {
 	senders    [3]*Scheduler
 	groups     []*clientGroup
 	now, delay time.Duration
+	// operationTime is the server's time for one operation.
+	operationTime time.Duration
+	// Each attempt in flight adds delayPerAttempt to the delay, without lowering the capacity.
+	delayPerAttempt time.Duration
+	inFlightCount   int
 	// idleTime is when the server has executed all attempts so far.
 	idleTime time.Duration
 	replies  map[time.Duration][]*Credit
@@ -54,7 +60,7 @@ type clusterModel struct {
 
 // newClusterModel gives each sender a copy of each group.
 func newClusterModel(groups ...clientGroup) *clusterModel {
-	m := &clusterModel{delay: 3 * step, replies: map[time.Duration][]*Credit{}}
+	m := &clusterModel{delay: 3 * step, operationTime: time.Second / clusterCapacity, replies: map[time.Duration][]*Credit{}}
 	for i := range m.senders {
 		m.senders[i] = NewScheduler(NewDefaultOptions())
 	}
@@ -72,8 +78,9 @@ func (m *clusterModel) addGroup(group clientGroup) {
 
 func (m *clusterModel) GrantCredit(credit *Credit) {
 	if credit.Shard >= m.stalledShardCount {
-		m.idleTime = max(m.idleTime, m.now) + time.Duration(credit.Owner.(*clusterRequest).group.operationCount)*time.Second/clusterCapacity
-		replyTime := (m.idleTime + m.delay).Truncate(step)
+		m.idleTime = max(m.idleTime, m.now) + time.Duration(credit.Owner.(*clusterRequest).group.operationCount)*m.operationTime
+		m.inFlightCount++
+		replyTime := (m.idleTime + m.delay + time.Duration(m.inFlightCount)*m.delayPerAttempt).Truncate(step)
 		m.replies[replyTime] = append(m.replies[replyTime], credit)
 	}
 }
@@ -109,6 +116,18 @@ func (m *clusterModel) sendRequest(group *clientGroup) {
 	}
 }
 
+func (g *clientGroup) takeDueRequests(stepIndex int) (count int) {
+	if g.rate == 0 {
+		return g.connectionCount - g.pendingCount
+	}
+	g.unsentCount += (stepIndex+1)*g.rate/1000 - stepIndex*g.rate/1000
+	if count = g.unsentCount; g.connectionCount > 0 {
+		count = min(count, g.connectionCount-g.pendingCount)
+	}
+	g.unsentCount -= count
+	return count
+}
+
 // runPhase resets the groups' results.
 func (m *clusterModel) runPhase(duration time.Duration) {
 	for _, group := range m.groups {
@@ -124,10 +143,10 @@ func (m *clusterModel) runPhase(duration time.Duration) {
 			m.senders[request.group.sender].Complete(credit)
 			m.completePart(request)
 		}
+		m.inFlightCount -= len(m.replies[m.now])
 		delete(m.replies, m.now)
 		for _, group := range m.groups {
-			rate, stepIndex := group.rate, int(m.now/step)
-			for range max(group.connectionCount-group.pendingCount, (stepIndex+1)*rate/1000-stepIndex*rate/1000) {
+			for range group.takeDueRequests(int(m.now / step)) {
 				m.sendRequest(group)
 			}
 		}

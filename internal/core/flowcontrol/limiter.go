@@ -11,14 +11,19 @@ const (
 	// A congested period lowers a limit by at least 1/decreaseDivisor. One that is reached without harm grows by 1/increaseDivisor.
 	decreaseDivisor = 5
 	increaseDivisor = 10
-	// A raised target is halved at each multiple of raisedTargetPeriodFactor times that target.
-	raisedTargetPeriodFactor = 100
+	// A lower limit is kept if it leaves minThroughputPercent of the throughput.
+	minThroughputPercent = 80
+	// A target is tested at each multiple of probeInterval, which doubles until it is minTargetsPerProbe times the target.
+	probeInterval      = 10 * time.Second
+	minTargetsPerProbe = 12
+	// unchangedProbeFactor extends it while the limit is off, and the latency is still that of the last failed probe.
+	unchangedProbeFactor = 8
 	// A latency up to maxOvershootPercent of a target can result from other processes that maintain that target.
 	maxOvershootPercent = 140
 )
 
 // limiter bounds the cost in flight while the attempts have a standing queue, which is the evidence that some
-// resource is full. A high latency alone is not: if half the limit does not lower it, the target is raised instead.
+// resource is full. A high latency alone is not: if half the limit lowers the throughput, the target is raised instead.
 //
 // Of two processes that share a bottleneck, the one with the lower target gets almost none of it, and then raises its own.
 // So targets are minTarget times a power of two, and all processes lower them at the same time.
@@ -38,6 +43,10 @@ type limiter struct {
 	sharedTime time.Duration
 	// congestedCount counts periods, and is halved by each that is not congested.
 	congestedCount int
+	// ownLatency is the latency that the last useless halving left.
+	ownLatency time.Duration
+	// needsProbe means that the limit is halved once the current series of decreases has ended.
+	needsProbe bool
 	// initialCost and initialLatency precede the current series of decreases. initialCost is zero outside of one.
 	initialCost    int
 	initialLatency time.Duration
@@ -110,23 +119,30 @@ func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
 	if isCongested {
 		l.congestedCount++
 	} else if period.sampleCount > 0 || heldCost == 0 { // Completions come in batches, with gaps.
-		l.congestedCount, l.initialCost = l.congestedCount/2, 0
+		if l.congestedCount /= 2; !l.isHalved() {
+			l.initialCost = 0
+		}
 	}
 	if period.hasReachedLimit {
 		l.reachedTime = now
 	}
-	l.lowerTarget(sharedTime)
+	l.scheduleProbe(sharedTime)
 
 	switch {
 	case l.limit == 0:
 		if isCongested && l.congestedCount >= minCongestedCount && heldCost >= minEnabledFactor*l.minLimit {
 			l.limit, l.reachedTime = heldCost, now
-			l.decreaseLimit(now, 2)
+			l.decreaseLimit(now, heldCost/2)
 		}
 	case now-l.reachedTime >= sustainedUpdateCount*updateInterval:
-		l.limit, l.initialCost, l.congestedCount = 0, 0, 0
+		l.limit, l.initialCost, l.congestedCount, l.needsProbe = 0, 0, 0, false
+	case period.sampleCount > 0 && l.isHalved():
+		l.judgeHalving(now, isCongested)
+	case period.sampleCount > 0 && l.needsProbe && period.hasReachedLimit:
+		l.target, l.initialCost, l.needsProbe = max(l.minTarget, l.target/2), 0, false
+		l.decreaseLimit(now, l.limit/2)
 	case isCongested:
-		l.handleCongestion(now)
+		l.decreaseLimit(now, max(l.getTargetLimit(), l.limit/2))
 	case period.hasReachedLimit && period.sampleCount > 0 && 2*l.meanLatency < l.target:
 		l.limit += 1 + l.limit/2
 	case period.hasReachedLimit && (period.sampleCount > 0 || now-l.sampleTime >= max(sustainedUpdateCount*updateInterval, holdLatencyFactor*l.meanLatency)):
@@ -135,38 +151,57 @@ func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
 	}
 }
 
-func (l *limiter) handleCongestion(now time.Duration) {
-	isHalved := l.initialCost != 0 && (2*l.limit <= l.initialCost || l.limit == l.minLimit && l.congestedCount >= sustainedUpdateCount)
-	switch {
-	case !isHalved:
-		l.decreaseLimit(now, 2)
-	case l.meanLatency < l.initialLatency-l.initialLatency/decreaseDivisor:
-		l.initialCost = 0
-		l.decreaseLimit(now, 4)
-	default:
+// isHalved reports whether the series of decreases is large enough for its effect to exceed the noise.
+func (l *limiter) isHalved() bool {
+	return l.initialCost != 0 && (2*l.limit <= l.initialCost || l.limit == l.minLimit && l.congestedCount >= sustainedUpdateCount)
+}
+
+// judgeHalving compares the throughputs, which by Little's law are the limits divided by the latencies.
+func (l *limiter) judgeHalving(now time.Duration, isCongested bool) {
+	initialCost := l.initialCost
+	l.initialCost = 0
+	if 2*minThroughputPercent*l.meanLatency > 100*l.initialLatency {
 		// The network or the disks have become slower, so the same throughput needs more attempts in flight.
-		l.limit, l.initialCost, l.congestedCount = l.initialCost+l.initialCost/2, 0, 0
+		l.limit, l.congestedCount, l.needsProbe, l.ownLatency = initialCost+initialCost/2, 0, false, l.meanLatency
 		for l.target *= 2; 100*l.meanLatency > maxOvershootPercent*l.target; {
 			l.target *= 2
 		}
+		return
+	}
+	if l.needsProbe = l.target > l.minTarget; isCongested {
+		l.decreaseLimit(now, max(l.getTargetLimit(), l.limit/4))
 	}
 }
 
-// decreaseLimit aims for the target, but divides the limit by at most maxDivisor.
-func (l *limiter) decreaseLimit(now time.Duration, maxDivisor int) {
+// getTargetLimit returns a lower limit that would meet the target.
+func (l *limiter) getTargetLimit() int {
+	return min(int(float64(l.limit)*float64(l.target)/float64(max(l.meanLatency, 1))), l.limit-l.limit/decreaseDivisor)
+}
+
+func (l *limiter) decreaseLimit(now time.Duration, limit int) {
 	if l.initialCost == 0 {
 		l.initialCost, l.initialLatency = l.limit, l.meanLatency
 	}
-	limit := min(int(float64(l.limit)*float64(l.target)/float64(max(l.meanLatency, 1))), l.limit-l.limit/decreaseDivisor)
 	l.isDraining = 2*limit <= l.limit
-	l.limit, l.decreaseTime = max(limit, l.limit/maxDivisor, l.minLimit), now
+	l.limit, l.decreaseTime = max(limit, l.minLimit), now
 }
 
-// lowerTarget tests from time to time whether a raised target is still needed.
-func (l *limiter) lowerTarget(sharedTime time.Duration) {
-	if interval := raisedTargetPeriodFactor * l.target; l.target > l.minTarget &&
-		(sharedTime/interval != l.sharedTime/interval || l.limit == 0 && 4*l.meanLatency < l.target) {
+// scheduleProbe tests from time to time whether the target is too high, or so low that it costs throughput.
+// A probe costs nothing if the bottleneck is saturated, and half of the throughput for a few round trips otherwise.
+func (l *limiter) scheduleProbe(sharedTime time.Duration) {
+	previousTime, interval := l.sharedTime, probeInterval
+	for l.sharedTime = sharedTime; interval < minTargetsPerProbe*l.target; {
+		interval *= 2
+	}
+	if l.limit != 0 {
+		l.needsProbe = l.needsProbe || sharedTime/interval != previousTime/interval
+		return
+	}
+	if 100*max(l.meanLatency, l.ownLatency) <= maxOvershootPercent*min(l.meanLatency, l.ownLatency) {
+		interval *= unchangedProbeFactor
+	}
+	isDue := sharedTime/interval != previousTime/interval
+	for l.target > l.minTarget && (isDue && l.target >= l.meanLatency || l.target > 4*l.meanLatency) {
 		l.target /= 2
 	}
-	l.sharedTime = sharedTime
 }

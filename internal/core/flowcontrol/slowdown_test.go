@@ -1,0 +1,44 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+)
+
+// The latency grows with the load and is above the target, as on machines whose every wake-up is late. Nothing is full.
+func TestLatencyNearTheTargetCausesNoBacklog(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{25 * step, 35 * step, 45 * step, 55 * step, 90 * step} {
+		for _, delayPerAttempt := range []time.Duration{0, 5 * time.Microsecond, 12 * time.Microsecond} {
+			m := newClusterModel(newSingles(ClassWrite, 7500, 0), newDepotBatches(125, 0))
+			m.delay, m.delayPerAttempt = delay, delayPerAttempt
+			m.runPhase(6 * time.Second)
+			m.runPhase(16 * time.Second)
+			maxLatency := delay * time.Second / (time.Second - 33_750*delayPerAttempt) * 11 / 10
+			for index := range 2 {
+				if result := m.getResult(index); result.refusedCount > 0 || result.p99 > maxLatency {
+					t.Errorf("delay=%s, delayPerAttempt=%s, group %d: %+v, expected no refusal and a p99 within %s", delay, delayPerAttempt, index, result, maxLatency)
+				}
+			}
+		}
+	}
+}
+
+// The disk sustains two thirds of the load. Single writes have few connections, so any queue at the disk lowers their rate,
+// while the batches have enough in flight. Stalls make the queue look like the disk's own latency, and raise the target.
+func TestClassesShareASlowDiskAfterItsStalls(t *testing.T) {
+	t.Parallel()
+	const diskCapacity = 30_000
+	m := newClusterModel(newSingles(ClassWrite, 7500, 500), newDepotBatches(125, 130))
+	m.runPhase(time.Second)
+	m.operationTime, m.delay = time.Second/diskCapacity, 400*step
+	m.runPhase(8 * time.Second)
+	m.delay = 3 * step
+	m.runPhase(6 * time.Second)
+	m.runPhase(10 * time.Second)
+	singles, batches := m.getResult(0), m.getResult(1)
+	t.Logf("singles=%+v, batches=%+v", singles, batches)
+	if min(singles.operationCount, batches.operationCount) < 10*diskCapacity*45/100 {
+		t.Errorf("singles=%+v and batches=%+v, expected 45%% of the capacity each", singles, batches)
+	}
+}
