@@ -37,11 +37,8 @@ func (l rawListener) Accept() (net.Conn, error) {
 		if now.Sub(connection.readTime) >= minMeasuredWait {
 			connection.inputWait.Store(int64(max(connection.GetInputWait(), getUnreadInputAge(descriptor))))
 		}
-		isDone := readInput(descriptor)
-		if isDone {
-			connection.readTime = now
-		}
-		return isDone
+		connection.readTime = now // If this read finds no input, none is older.
+		return readInput(descriptor)
 	}
 	connection.write.run = func(descriptor uintptr) bool {
 		connection.write.size, connection.write.err = writeDescriptor(descriptor, connection.write.buffer)
@@ -80,13 +77,4 @@ func (c *rawConnection) CloseWrite() error {
 // SyscallConn implements syscall.Conn.
 func (c *rawConnection) SyscallConn() (syscall.RawConn, error) {
 	return c.rawConn, nil
-}
-
-// IsClosedByPeer reports whether a Read would fail now.
-func (c *rawConnection) IsClosedByPeer() (isClosed bool) {
-	_ = c.rawConn.Control(func(descriptor uintptr) {
-		size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
-		isClosed = size <= 0 && !errors.Is(err, syscall.EAGAIN)
-	})
-	return isClosed
 }

@@ -61,19 +61,3 @@ func TestRawListenerPostponesDeadlines(t *testing.T) {
 	time.AfterFunc(delay, func() { _, _ = client.Write([]byte{1}) })
 	requireNoError(t, operations["read"]())
 }
-
-func TestRawConnectionNoticesAClosedPeer(t *testing.T) {
-	client, server := connectRawPair(t)
-	_, err := client.Write([]byte{1, 2})
-	requireNoError(t, err)
-	for range 2 { // Neither unread input nor its absence counts, and the check consumes nothing.
-		_, err = server.Read(make([]byte, 1))
-		if requireNoError(t, err); server.(*rawConnection).IsClosedByPeer() {
-			t.Fatal("an open connection is reported as closed")
-		}
-	}
-	requireNoError(t, client.Close())
-	if _, err = server.Read(make([]byte, 1)); !errors.Is(err, io.EOF) || !server.(*rawConnection).IsClosedByPeer() {
-		t.Fatalf("error=%v, expected io.EOF and a closed connection", err)
-	}
-}

@@ -49,7 +49,7 @@ func (c *Call) getChangeStatus() socketStatus {
 		return socketStatus{}
 	}
 	maxAge := time.Since(conn.responseTime)
-	if maxAge < minTimeout {
+	if maxAge < minTimeout || maxAge < min(maxDisconnectedWait, c.GetTimeout()) { // That saves a system call.
 		return socketStatus{}
 	}
 	status := readSocketStatus(findRawConn(conn.Conn))

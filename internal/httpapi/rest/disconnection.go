@@ -2,7 +2,9 @@ package rest
 
 import (
 	"context"
+	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"syncset/internal/timeutil"
@@ -15,7 +17,18 @@ const disconnectionPollInterval = 200 * time.Millisecond
 // block, and any goroutine may call it until the handler returns.
 func (c *Call) IsDisconnected() bool {
 	conn, isConnection := c.HTTP.Conn().(*connection)
-	return isConnection && readSocketStatus(findRawConn(conn.Conn)).isClosedByPeer
+	return isConnection && isClosedByPeer(conn.Conn)
+}
+
+func isClosedByPeer(conn net.Conn) bool {
+	return readSocketStatus(findRawConn(conn)).isClosedByPeer
+}
+
+func readSocketStatus(rawConn syscall.RawConn) (status socketStatus) {
+	if rawConn != nil {
+		_ = rawConn.Control(func(descriptor uintptr) { status = readDescriptorStatus(descriptor) })
+	}
+	return status
 }
 
 // WatchDisconnection returns a context that ends when the client closes its connection. The handler must

@@ -2,9 +2,9 @@ package rest
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"sync"
@@ -12,10 +12,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/time/rate"
 
 	"syncset/internal/core/flowcontrol"
-	"syncset/internal/resources"
 )
 
 const (
@@ -24,9 +22,8 @@ const (
 	// idleTimeout is the idle time after which a connection is closed.
 	idleTimeout = 10 * time.Minute
 	// lingerTimeout bounds the discarding of a refused request's remaining bytes.
-	lingerTimeout      = 2 * time.Second
-	acceptRetryDelay   = 50 * time.Millisecond
-	maxConnectionCount = 100_000
+	lingerTimeout    = 2 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // suspendingListener hands a connection to fasthttp only while it has recent requests. fasthttp
@@ -35,23 +32,23 @@ const (
 type suspendingListener struct {
 	net.Listener
 	acquirePermit func()
-	// acquireFirstPermit precedes the first request of a new connection.
-	acquireFirstPermit func()
-	logger             *slog.Logger
-	readable           chan *connection
-	closed             chan struct{}
-	connectionCount    atomic.Int64
-	longTargetPath     string
-	longTargetBudget   flowcontrol.Budget
+	admissions    *admissionListener
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig        *tls.Config
+	readable         chan *connection
+	closed           chan struct{}
+	longTargetPath   string
+	longTargetBudget flowcontrol.Budget
 
 	mutex sync.Mutex
 	// suspended is nil once the listener is closed.
 	suspended map[net.Conn]struct{}
 }
 
-func newSuspendingListener(inner net.Listener, options *Options) *suspendingListener {
+// newSuspendingListener serves the connections of inner, which wraps admissions.
+func newSuspendingListener(inner net.Listener, admissions *admissionListener, tlsConfig *tls.Config, options *Options) *suspendingListener {
 	listener := &suspendingListener{
-		Listener: inner, acquirePermit: options.AcquirePermit, acquireFirstPermit: options.AcquireConnectionPermit, logger: options.Logger,
+		Listener: inner, admissions: admissions, tlsConfig: tlsConfig, acquirePermit: options.AcquirePermit,
 		readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
 	}
 	listener.longTargetPath, listener.longTargetBudget.TotalSize = options.LongTargetPath, cmp.Or(options.MemoryBudget, defaultMemoryBudget)/longTargetDivisor
@@ -60,9 +57,6 @@ func newSuspendingListener(inner net.Listener, options *Options) *suspendingList
 }
 
 func (l *suspendingListener) acceptConnections() {
-	// The other half of the descriptors is for files and peers: a node exits if it cannot open a log segment.
-	connectionLimit := int64(min(maxConnectionCount, resources.GetDescriptorLimit()/2))
-	warningLimiter := rate.Sometimes{Interval: time.Minute}
 	for {
 		socket, err := l.Listener.Accept()
 		switch {
@@ -71,13 +65,11 @@ func (l *suspendingListener) acceptConnections() {
 			return
 		case err != nil: // Typically the file descriptor limit, which is transient.
 			time.Sleep(acceptRetryDelay)
-		case l.connectionCount.Add(1) > connectionLimit:
-			warningLimiter.Do(func() {
-				l.logger.Warn("refusing client connections; the limit is half of RLIMIT_NOFILE, and at most 100000", "limit", connectionLimit)
-			})
-			_ = l.closeSocket(socket)
 		default:
-			go l.waitForRequest(socket, l.acquireFirstPermit)
+			if l.tlsConfig != nil {
+				socket = tls.Server(&handshakeConnection{Conn: socket, admissions: l.admissions}, l.tlsConfig)
+			}
+			go l.waitForRequest(socket, l.admissions.acquireCPUPermit)
 		}
 	}
 }
@@ -88,6 +80,7 @@ func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func(
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
 		if l.setSuspended(socket, false) && err == nil {
+			resumed.requestTime = time.Now()
 			acquirePermit() // It precedes the allocation of fasthttp's buffers, which costs more than a request.
 			select {
 			case l.readable <- resumed:
@@ -119,7 +112,7 @@ func (l *suspendingListener) isClosed() bool {
 
 func (l *suspendingListener) closeSocket(socket net.Conn) error {
 	l.acquirePermit() // Closing costs as much as a request, and clients can disconnect all at once.
-	l.connectionCount.Add(-1)
+	l.admissions.connectionCount.Add(-1)
 	return socket.Close()
 }
 
@@ -156,6 +149,8 @@ type connection struct {
 	firstByte    [1]byte
 	hasFirstByte bool
 	longTarget   longTargetReader
+	// requestTime is when the current request began to wait for its permit.
+	requestTime time.Time
 	// responseTime precedes the last bytes of the previous response in this period, or is zero. It ignores a response with isAbandoned.
 	responseTime time.Time
 	// hasResponse is set once the current request's handler has returned. An earlier Write is typically a 100 Continue.
@@ -176,6 +171,7 @@ func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
 		c.longTarget.beginRequest()
+		c.requestTime = time.Now()
 		c.listener.acquirePermit()
 	}
 }
@@ -208,8 +204,12 @@ func (c *connection) Write(data []byte) (int, error) {
 }
 
 func (c *connection) recordResponseTime() {
+	now := time.Now()
+	if !c.hasResponse {
+		c.listener.admissions.pacer.observeResponse(now, now.Sub(c.requestTime), c.Conn)
+	}
 	if c.hasResponse = true; !c.isAbandoned {
-		c.responseTime = time.Now()
+		c.responseTime = now
 	}
 }
 

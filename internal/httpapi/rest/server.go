@@ -5,6 +5,7 @@ package rest
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -46,7 +47,7 @@ type Options struct {
 	// AcquirePermit is called when a request's first bytes have arrived, before they are parsed, and before
 	// a connection is closed.
 	AcquirePermit func()
-	// AcquireConnectionPermit replaces it for the first request of a connection. That may be a health check, and a
+	// AcquireConnectionPermit replaces it for a connection's admission, TLS handshake and first request. That may be a health check, and a
 	// load balancer would move all clients to other nodes if it waited behind the requests of open connections.
 	AcquireConnectionPermit func()
 	// Authenticate, if set, sees every request before its body is read. role is the route's, or
@@ -102,7 +103,13 @@ func NewServer(options Options) *Server {
 
 // Serve blocks until Shutdown or until listener is closed.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.http.Serve(newSuspendingListener(listener, &s.options)); !errors.Is(err, net.ErrClosed) {
+	return s.ServeLayers(listener, func(admitted net.Listener) net.Listener { return admitted }, nil)
+}
+
+// ServeLayers is like Serve. The connections that it admits pass through wrapListener, and then TLS unless config is nil.
+func (s *Server) ServeLayers(listener net.Listener, wrapListener func(net.Listener) net.Listener, config *tls.Config) error {
+	admissions := newAdmissionListener(listener, &s.options)
+	if err := s.http.Serve(newSuspendingListener(wrapListener(admissions), admissions, config, &s.options)); !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	return nil

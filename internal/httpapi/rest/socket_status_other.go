@@ -2,6 +2,9 @@
 
 package rest
 
-import "syscall"
+func readDescriptorStatus(uintptr) socketStatus { return socketStatus{} }
 
-func readSocketStatus(syscall.RawConn) socketStatus { return socketStatus{} }
+// acceptDescriptor leaves the connections in the kernel's backlog.
+func acceptDescriptor(uintptr) (descriptor int, isAccepted bool) { return 0, false }
+
+func closeDescriptor(int) {}

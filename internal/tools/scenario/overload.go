@@ -30,6 +30,10 @@ func init() {
 		&Definition{Name: "overload", Description: "Offer twice the measured capacity for --duration; clients drop refused requests",
 			AdjustDefaults: func(o *Options) { o.selectSmallCluster(); o.ConnectionCount, o.Duration = 12_000, 15*time.Second },
 			Execute:        func(ctx context.Context, s *Session) error { return s.offerOverload(ctx, MainWorkloadName, nil) }},
+		&Definition{Name: "secure-overload", Description: "As overload, with TLS and authentication",
+			AdjustDefaults: func(o *Options) { o.selectSmallCluster(); o.ConnectionCount, o.Duration = 12_000, 15*time.Second },
+			Prepare:        func(o *Options) (func() error, error) { return nil, o.Cluster.EnableSecurity() },
+			Execute:        func(ctx context.Context, s *Session) error { return s.offerOverload(ctx, MainWorkloadName, nil) }},
 		&Definition{Name: "hot-shard", Description: "Offer one shard twice its measured capacity for --duration, beside --rate on all shards",
 			AdjustDefaults: func(o *Options) {
 				o.selectSmallCluster()

@@ -1,7 +1,6 @@
-package frontend
+package rest
 
 import (
-	"errors"
 	"io"
 	"net"
 	"testing"
@@ -24,7 +23,7 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount, hello = 3 * maxHandshakeCount, "hello"
 		inner, cpuPermits := &pipeListener{}, make(chan struct{}, 4*connectionCount)
-		listener := &pacedListener{Listener: inner, acquireCPUPermit: func() { cpuPermits <- struct{}{} }}
+		admissions := newAdmissionListener(inner, &Options{AcquireConnectionPermit: func() { cpuPermits <- struct{}{} }})
 		ready := make(chan net.Conn, connectionCount)
 		readHello := func(server net.Conn) {
 			input := make([]byte, len(hello))
@@ -45,7 +44,8 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 			}
 		}
 		for index := range connectionCount {
-			server, _ := listener.Accept()
+			socket, _ := inner.Accept()
+			server := &handshakeConnection{Conn: socket, admissions: admissions}
 			defer server.Close()
 			go readHello(server)
 			go func(client net.Conn) { _, _ = io.Copy(io.Discard, client) }(inner.clients[index])
@@ -66,35 +66,7 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 		}
 		sendToAll(hello)
 		requireCounts("input after the handshake", 2*maxHandshakeCount, 2*connectionCount)
-		for range acceptsPerCPUPermit {
-			_, _ = listener.Accept()
-		}
-		requireCounts("more connections", 2*maxHandshakeCount, 2*connectionCount+1)
-	})
-}
-
-func TestNewestHandshakeIsServedAndOldestIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var permits handshakePermits
-		startWaiter := func() chan error {
-			result := make(chan error, 1)
-			go func() { result <- permits.acquirePermit() }()
-			synctest.Wait()
-			return result
-		}
-		for range maxHandshakeCount {
-			requireNoError(t, permits.acquirePermit())
-		}
-		var results []chan error
-		for range maxWaitingHandshakeCount + 1 {
-			results = append(results, startWaiter())
-		}
-		if err := <-results[0]; !errors.Is(err, errTooManyHandshakes) {
-			t.Fatalf("the oldest waiter got %v, expected %v", err, errTooManyHandshakes)
-		}
-		for index := maxWaitingHandshakeCount; index > 0; index-- {
-			permits.releasePermit()
-			requireNoError(t, <-results[index]) // Another order is a deadlock, which synctest reports.
-		}
+		_, _ = admissions.Accept()
+		requireCounts("another connection", 2*maxHandshakeCount, 2*connectionCount+1)
 	})
 }

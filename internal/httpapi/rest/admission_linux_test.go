@@ -1,0 +1,127 @@
+package rest
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"syncset/internal/testutil"
+)
+
+// startAdmissions returns a listener with clientCount connections in its backlog.
+func startAdmissions(t *testing.T, clientCount int) (listener *admissionListener, clients []net.Conn) {
+	t.Helper()
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = inner.Close() })
+	for range clientCount {
+		client, err := net.Dial("tcp", inner.Addr().String())
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { _ = client.Close() })
+		testutil.RequireNoError(t, client.SetDeadline(time.Now().Add(time.Minute)))
+		clients = append(clients, client)
+	}
+	return newAdmissionListener(inner, &Options{AcquireConnectionPermit: func() {}, Logger: slog.New(slog.DiscardHandler)}), clients
+}
+
+func acceptClient(t *testing.T, listener *admissionListener, clients []net.Conn) (server net.Conn, index int) {
+	t.Helper()
+	server, err := listener.Accept()
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = server.Close() })
+	return server, slices.IndexFunc(clients, func(client net.Conn) bool { return client.LocalAddr().String() == server.RemoteAddr().String() })
+}
+
+func TestNewestConnectionsAreAdmittedFirstAndTheOldestGetsAShare(t *testing.T) {
+	listener, clients := startAdmissions(t, 9)
+	for _, expectedIndex := range []int{8, 7, 6, 0, 5, 4, 3, 1, 2} {
+		server, index := acceptClient(t, listener, clients)
+		if index != expectedIndex {
+			t.Fatalf("client %d was admitted, expected %d", index, expectedIndex)
+		}
+		_, err := io.WriteString(server, "x")
+		testutil.RequireNoError(t, err)
+		_, err = clients[index].Read(make([]byte, 1))
+		testutil.RequireNoError(t, err)
+	}
+}
+
+func TestClosedConnectionsAreDroppedWithoutAnAdmission(t *testing.T) {
+	listener, clients := startAdmissions(t, 100)
+	acceptClient(t, listener, clients)
+	for _, client := range clients[:98] {
+		_, err := io.WriteString(client, "unread input")
+		testutil.RequireNoError(t, errors.Join(err, client.Close()))
+	}
+	time.Sleep(minAbandonedWait)
+	testutil.WaitUntil(t, "the last FIN arrives", listener.waiters[97].isAbandoned)
+	if _, index := acceptClient(t, listener, clients); index != 98 || listener.connectionCount.Load() != 2 {
+		t.Fatalf("client %d was admitted and connectionCount=%d, expected 98 and 2", index, listener.connectionCount.Load())
+	}
+}
+
+func TestWaitingConnectionsCountTowardTheLimitAndEndWithTheListener(t *testing.T) {
+	listener, clients := startAdmissions(t, 5)
+	listener.connectionLimit = 3
+	if _, index := acceptClient(t, listener, clients); index != 2 {
+		t.Fatalf("client %d was admitted, expected 2", index)
+	}
+	testutil.RequireNoError(t, listener.Close())
+	if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) || listener.connectionCount.Load() != 1 {
+		t.Fatalf("error=%v and connectionCount=%d, expected net.ErrClosed and 1", err, listener.connectionCount.Load())
+	}
+	for _, index := range []int{0, 1, 3, 4} {
+		if _, err := clients[index].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Errorf("client %d read error=%v, expected io.EOF", index, err)
+		}
+	}
+}
+
+func TestAdmissionsArePacedOnlyWhileClientsTimeOutBehindAQueue(t *testing.T) {
+	const timeout, attemptCount, pacedCount = 300 * time.Millisecond, 1000, 100
+	listener, clients := startAdmissions(t, 2)
+	closed, _ := acceptClient(t, listener, clients)
+	open, _ := acceptClient(t, listener, clients)
+	testutil.RequireNoError(t, clients[1].Close())
+	testutil.WaitUntil(t, "the FIN arrives", func() bool { return isClosedByPeer(closed) })
+
+	pacer, now := &listener.pacer, time.Now()
+	for _, phase := range []struct {
+		name                          string
+		latency                       time.Duration
+		abandonedCount, expectedCount int
+	}{
+		{"slow responses to clients that wait", timeout, 0, attemptCount},
+		{"clients time out", timeout, 1000, pacedCount},
+		{"the latency is still near their timeout", timeout / 2, 0, pacedCount},
+		{"the queue has drained", timeout / 10, 0, attemptCount},
+		{"only a stalled shard's clients time out", timeout / 10, 1000, attemptCount},
+		{"no response", 0, 0, attemptCount},
+		{"the episode continues", timeout, 0, pacedCount},
+		{"no response any more", 0, 0, attemptCount},
+		{"no response for long", 0, 0, attemptCount},
+		{"no response until the episode ends", 0, 0, attemptCount},
+		{"slow responses after the episode", timeout, 0, attemptCount},
+	} {
+		admittedCount := 0
+		for index := range attemptCount {
+			now = now.Add(time.Millisecond)
+			for count := 0; count < 20 && phase.latency > 0; count++ {
+				pacer.observeResponse(now, phase.latency, open)
+			}
+			if index < phase.abandonedCount {
+				pacer.observeResponse(now, timeout, closed)
+			}
+			if pacer.takeAdmission(now) {
+				admittedCount++
+			}
+		}
+		if admittedCount < phase.expectedCount*85/100 || admittedCount > phase.expectedCount*12/10 {
+			t.Errorf("%s: admittedCount=%d in a second, expected about %d", phase.name, admittedCount, phase.expectedCount)
+		}
+	}
+}
