@@ -29,7 +29,24 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 		e.dropCopy(shard, id)
 	}
 	e.addRecoveringCopies(shard, placement.AddedNodeIds)
+	if placement.Departure != nil && e.HasVersion(VersionDepartures) {
+		recordDeparture(shard, placement.Departure)
+	}
 	return nil
+}
+
+// VersionDepartures lets a shard record the nodes that its copies have left.
+const VersionDepartures = Version5
+
+// maxDepartureCount bounds the size of a shard in the state.
+const maxDepartureCount = 6
+
+// recordDeparture removes the departures that a change in the number of nodes or shards has ended.
+func recordDeparture(shard *protocol.Shard, added *protocol.Departure) {
+	kept := slices.DeleteFunc(shard.Departures, func(earlier *protocol.Departure) bool {
+		return earlier.NodeId == added.NodeId || earlier.NodeCount != added.NodeCount || earlier.ShardCount != added.ShardCount
+	})
+	shard.Departures = append(kept[max(len(kept)+1-maxDepartureCount, 0):], added)
 }
 
 func (e *editor) addRecoveringCopies(shard *protocol.Shard, nodes []protocol.NodeID) {

@@ -865,8 +865,10 @@ type Placement struct {
 	SuccessorCopyId uint64 `protobuf:"varint,7,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
 	// Makes a restoring shard unplaced again. The other fields are then ignored.
 	RestartsRestore bool `protobuf:"varint,8,opt,name=restarts_restore,json=restartsRestore,proto3" json:"restarts_restore,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Accompanies the added node of a balancing move. Needs cluster version 5.
+	Departure     *Departure `protobuf:"bytes,297,opt,name=departure,proto3" json:"departure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -953,6 +955,13 @@ func (x *Placement) GetRestartsRestore() bool {
 		return x.RestartsRestore
 	}
 	return false
+}
+
+func (x *Placement) GetDeparture() *Departure {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
 }
 
 type ChangeResult struct {
@@ -1549,7 +1558,7 @@ const file_command_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12*\n" +
 	"\x11candidate_copy_id\x18\x03 \x01(\x04R\x0fcandidateCopyId\x12,\n" +
-	"\areplies\x18\x04 \x03(\v2\x12.syncset.SealReplyR\areplies\"\xc6\x02\n" +
+	"\areplies\x18\x04 \x03(\v2\x12.syncset.SealReplyR\areplies\"\xf9\x02\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12(\n" +
@@ -1558,7 +1567,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0ffailed_copy_ids\x18\x05 \x03(\x04R\rfailedCopyIds\x12(\n" +
 	"\x10dropped_copy_ids\x18\x06 \x03(\x04R\x0edroppedCopyIds\x12*\n" +
 	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\x12)\n" +
-	"\x10restarts_restore\x18\b \x01(\bR\x0frestartsRestore\"\xb6\x01\n" +
+	"\x10restarts_restore\x18\b \x01(\bR\x0frestartsRestore\x121\n" +
+	"\tdeparture\x18\xa9\x02 \x01(\v2\x12.syncset.DepartureR\tdeparture\"\xb6\x01\n" +
 	"\fChangeResult\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12 \n" +
@@ -1653,13 +1663,14 @@ var file_command_proto_goTypes = []any{
 	(*DiskStamp)(nil),        // 21: syncset.DiskStamp
 	(*Slowness)(nil),         // 22: syncset.Slowness
 	(*SealReply)(nil),        // 23: syncset.SealReply
-	(AdminError)(0),          // 24: syncset.AdminError
-	(*Index)(nil),            // 25: syncset.Index
-	(*Shard)(nil),            // 26: syncset.Shard
-	(*Template)(nil),         // 27: syncset.Template
-	(*User)(nil),             // 28: syncset.User
-	(*IdentifierGap)(nil),    // 29: syncset.IdentifierGap
-	(*Repository)(nil),       // 30: syncset.Repository
+	(*Departure)(nil),        // 24: syncset.Departure
+	(AdminError)(0),          // 25: syncset.AdminError
+	(*Index)(nil),            // 26: syncset.Index
+	(*Shard)(nil),            // 27: syncset.Shard
+	(*Template)(nil),         // 28: syncset.Template
+	(*User)(nil),             // 29: syncset.User
+	(*IdentifierGap)(nil),    // 30: syncset.IdentifierGap
+	(*Repository)(nil),       // 31: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
@@ -1680,25 +1691,26 @@ var file_command_proto_depIdxs = []int32{
 	21, // 15: syncset.NodeStamp.stamp:type_name -> syncset.DiskStamp
 	22, // 16: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
 	23, // 17: syncset.Promotion.replies:type_name -> syncset.SealReply
-	24, // 18: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	10, // 19: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	15, // 20: syncset.StateDelta.nodes:type_name -> syncset.Node
-	25, // 21: syncset.StateDelta.indices:type_name -> syncset.Index
-	26, // 22: syncset.StateDelta.shards:type_name -> syncset.Shard
-	27, // 23: syncset.StateDelta.templates:type_name -> syncset.Template
-	28, // 24: syncset.StateDelta.users:type_name -> syncset.User
-	14, // 25: syncset.StateDelta.settings:type_name -> syncset.Setting
-	11, // 26: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	12, // 27: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
-	19, // 28: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	29, // 29: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	30, // 30: syncset.StateDelta.repositories:type_name -> syncset.Repository
-	2,  // 31: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 18: syncset.Placement.departure:type_name -> syncset.Departure
+	25, // 19: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	10, // 20: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	15, // 21: syncset.StateDelta.nodes:type_name -> syncset.Node
+	26, // 22: syncset.StateDelta.indices:type_name -> syncset.Index
+	27, // 23: syncset.StateDelta.shards:type_name -> syncset.Shard
+	28, // 24: syncset.StateDelta.templates:type_name -> syncset.Template
+	29, // 25: syncset.StateDelta.users:type_name -> syncset.User
+	14, // 26: syncset.StateDelta.settings:type_name -> syncset.Setting
+	11, // 27: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	12, // 28: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
+	19, // 29: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	30, // 30: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	31, // 31: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	2,  // 32: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -523,6 +523,8 @@ type DiskReport struct {
 	CopySizes map[uint64]int64 `protobuf:"bytes,2,rep,name=copy_sizes,json=copySizes,proto3" json:"copy_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The bytes that running merges and obsolete tables take for now, and that neither field above counts.
 	TransientSize int64 `protobuf:"varint,3,opt,name=transient_size,json=transientSize,proto3" json:"transient_size,omitempty"`
+	// Set in every tenth report.
+	Load          *LoadReport `protobuf:"bytes,295,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +580,119 @@ func (x *DiskReport) GetTransientSize() int64 {
 	return 0
 }
 
+func (x *DiskReport) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// LoadReport covers the time since a node's previous one, and the shards that the node has led throughout.
+type LoadReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardLoad           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_session_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LoadReport) GetShards() []*ShardLoad {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// ShardLoad is in operations per second.
+type ShardLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	WriteRate     uint32                 `protobuf:"varint,2,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	ReadRate      uint32                 `protobuf:"varint,3,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_session_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShardLoad) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetWriteRate() uint32 {
+	if x != nil {
+		return x.WriteRate
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetReadRate() uint32 {
+	if x != nil {
+		return x.ReadRate
+	}
+	return 0
+}
+
 // LatencyReport covers the time since a node's previous one. Only a node with traffic sends it.
 type LatencyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -592,7 +707,7 @@ type LatencyReport struct {
 
 func (x *LatencyReport) Reset() {
 	*x = LatencyReport{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +719,7 @@ func (x *LatencyReport) String() string {
 func (*LatencyReport) ProtoMessage() {}
 
 func (x *LatencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +732,7 @@ func (x *LatencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
 func (*LatencyReport) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LatencyReport) GetPeers() []*PeerLatency {
@@ -653,7 +768,7 @@ type PeerLatency struct {
 
 func (x *PeerLatency) Reset() {
 	*x = PeerLatency{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +780,7 @@ func (x *PeerLatency) String() string {
 func (*PeerLatency) ProtoMessage() {}
 
 func (x *PeerLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +793,7 @@ func (x *PeerLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLatency.ProtoReflect.Descriptor instead.
 func (*PeerLatency) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerLatency) GetNodeId() uint64 {
@@ -721,7 +836,7 @@ type NodeMessage struct {
 
 func (x *NodeMessage) Reset() {
 	*x = NodeMessage{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +848,7 @@ func (x *NodeMessage) String() string {
 func (*NodeMessage) ProtoMessage() {}
 
 func (x *NodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +861,7 @@ func (x *NodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMessage.ProtoReflect.Descriptor instead.
 func (*NodeMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeMessage) GetChanges() []*ShardChange {
@@ -850,7 +965,7 @@ type ControllerMessage struct {
 
 func (x *ControllerMessage) Reset() {
 	*x = ControllerMessage{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +977,7 @@ func (x *ControllerMessage) String() string {
 func (*ControllerMessage) ProtoMessage() {}
 
 func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +990,7 @@ func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerMessage.ProtoReflect.Descriptor instead.
 func (*ControllerMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllerMessage) GetSeals() []*Seal {
@@ -970,7 +1085,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1097,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1110,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeHealth) GetIsDiskStalled() bool {
@@ -1108,16 +1223,25 @@ const file_session_proto_rawDesc = "" +
 	"\vRestoration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
-	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xdb\x01\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\x85\x02\n" +
 	"\n" +
 	"DiskReport\x12%\n" +
 	"\x0eavailable_size\x18\x01 \x01(\x03R\ravailableSize\x12A\n" +
 	"\n" +
 	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x12%\n" +
-	"\x0etransient_size\x18\x03 \x01(\x03R\rtransientSize\x1a<\n" +
+	"\x0etransient_size\x18\x03 \x01(\x03R\rtransientSize\x12(\n" +
+	"\x04load\x18\xa7\x02 \x01(\v2\x13.syncset.LoadReportR\x04load\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"8\n" +
+	"\n" +
+	"LoadReport\x12*\n" +
+	"\x06shards\x18\x01 \x03(\v2\x12.syncset.ShardLoadR\x06shards\"b\n" +
+	"\tShardLoad\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
+	"\n" +
+	"write_rate\x18\x02 \x01(\rR\twriteRate\x12\x1b\n" +
+	"\tread_rate\x18\x03 \x01(\rR\breadRate\"r\n" +
 	"\rLatencyReport\x12*\n" +
 	"\x05peers\x18\x01 \x03(\v2\x14.syncset.PeerLatencyR\x05peers\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12!\n" +
@@ -1181,7 +1305,7 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_session_proto_goTypes = []any{
 	(*ShardChange)(nil),       // 0: syncset.ShardChange
 	(*Addition)(nil),          // 1: syncset.Addition
@@ -1191,33 +1315,37 @@ var file_session_proto_goTypes = []any{
 	(*Suspicion)(nil),         // 5: syncset.Suspicion
 	(*Restoration)(nil),       // 6: syncset.Restoration
 	(*DiskReport)(nil),        // 7: syncset.DiskReport
-	(*LatencyReport)(nil),     // 8: syncset.LatencyReport
-	(*PeerLatency)(nil),       // 9: syncset.PeerLatency
-	(*NodeMessage)(nil),       // 10: syncset.NodeMessage
-	(*ControllerMessage)(nil), // 11: syncset.ControllerMessage
-	(*NodeHealth)(nil),        // 12: syncset.NodeHealth
-	nil,                       // 13: syncset.DiskReport.CopySizesEntry
-	(*DiskStamp)(nil),         // 14: syncset.DiskStamp
+	(*LoadReport)(nil),        // 8: syncset.LoadReport
+	(*ShardLoad)(nil),         // 9: syncset.ShardLoad
+	(*LatencyReport)(nil),     // 10: syncset.LatencyReport
+	(*PeerLatency)(nil),       // 11: syncset.PeerLatency
+	(*NodeMessage)(nil),       // 12: syncset.NodeMessage
+	(*ControllerMessage)(nil), // 13: syncset.ControllerMessage
+	(*NodeHealth)(nil),        // 14: syncset.NodeHealth
+	nil,                       // 15: syncset.DiskReport.CopySizesEntry
+	(*DiskStamp)(nil),         // 16: syncset.DiskStamp
 }
 var file_session_proto_depIdxs = []int32{
 	1,  // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
 	3,  // 1: syncset.Seal.source:type_name -> syncset.SealReply
-	13, // 2: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
-	9,  // 3: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
-	0,  // 4: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
-	3,  // 5: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
-	4,  // 6: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
-	5,  // 7: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
-	6,  // 8: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
-	7,  // 9: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
-	8,  // 10: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
-	2,  // 11: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	14, // 12: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 2: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
+	8,  // 3: syncset.DiskReport.load:type_name -> syncset.LoadReport
+	9,  // 4: syncset.LoadReport.shards:type_name -> syncset.ShardLoad
+	11, // 5: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
+	0,  // 6: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
+	3,  // 7: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
+	4,  // 8: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
+	5,  // 9: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
+	6,  // 10: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
+	7,  // 11: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
+	10, // 12: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
+	2,  // 13: syncset.ControllerMessage.seals:type_name -> syncset.Seal
+	16, // 14: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1232,7 +1360,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,10 @@
 package protocol
 
-import "bytes"
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // Clone returns a deep copy. A rack loss copies thousands of shards twice, and proto.Clone takes several
 // times as long. A test fails if a field is missing here.
@@ -9,10 +13,17 @@ func (s *Shard) Clone() *Shard {
 		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
 		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
 		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring, DiscardCount: s.DiscardCount,
-		UnverifiedTerm: s.UnverifiedTerm, SnapshotTerm: s.SnapshotTerm, SnapshotSeqNo: s.SnapshotSeqNo,
+		UnverifiedTerm: s.UnverifiedTerm, Departures: cloneDepartures(s.Departures), SnapshotTerm: s.SnapshotTerm, SnapshotSeqNo: s.SnapshotSeqNo,
 		LogStart: bytes.Clone(s.LogStart), BaseCopies: cloneCopies(s.BaseCopies),
 		RestoredTerm: s.RestoredTerm, RestoredSeqNo: s.RestoredSeqNo, RestoredHistoryNumber: s.RestoredHistoryNumber, unknownFields: bytes.Clone(s.unknownFields),
 	}
+}
+
+func cloneDepartures(departures []*Departure) (clones []*Departure) {
+	for _, departure := range departures {
+		clones = append(clones, proto.CloneOf(departure))
+	}
+	return clones
 }
 
 func cloneCopies(copies []*Copy) []*Copy {

@@ -18,6 +18,8 @@ func fillMessage(message protoreflect.Message) {
 			message.Set(field, protoreflect.ValueOfBool(true))
 		case protoreflect.Uint32Kind:
 			message.Set(field, protoreflect.ValueOfUint32(uint32(field.Number())))
+		case protoreflect.Int64Kind:
+			message.Set(field, protoreflect.ValueOfInt64(int64(field.Number())))
 		case protoreflect.BytesKind:
 			message.Set(field, protoreflect.ValueOfBytes([]byte{1}))
 		default:
