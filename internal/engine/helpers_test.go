@@ -296,7 +296,9 @@ func (m *model) computeResult(read *protocol.Read) protocol.ReadResult {
 			}
 			order := strings.Compare(string(key), read.After)
 			if read.Kind == protocol.ReadSearch {
-				result.TotalCount++
+				if !read.OmitsTotal {
+					result.TotalCount++
+				}
 				order = strings.Compare(key.GetID(), read.After)
 			}
 			if read.After == "" || order != 0 && order < 0 == read.IsDescending {

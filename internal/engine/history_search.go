@@ -40,7 +40,7 @@ func (e *Engine) searchHistory(copyID protocol.CopyID, read *protocol.Read, mode
 	}
 }
 
-// searchPage reads only the hits if the total is known, and otherwise the whole of a short history.
+// searchPage reads only the hits if the total is known or not needed, and otherwise the whole of a short history.
 func (e *Engine) searchPage(copyID protocol.CopyID, read *protocol.Read, mode readMode, page writebuffer.Page) ([]protocol.Document, uint64, error) {
 	c, err := e.lockReadableCopy(copyID)
 	if err != nil {
@@ -48,7 +48,7 @@ func (e *Engine) searchPage(copyID protocol.CopyID, read *protocol.Read, mode re
 	}
 	scan := searchScan{read: read, mode: mode}
 	totalCount, isCounted := c.historyCounts.getCount(page.Prefix, c.state.ExpiryHorizon)
-	if scan.endsWithPage = isCounted && len(read.Keys) == 0; !scan.endsWithPage {
+	if scan.endsWithPage = (isCounted || read.OmitsTotal) && len(read.Keys) == 0; !scan.endsWithPage {
 		scan.maxRecordCount = int(read.Limit) + e.options.maxUncountedLength
 		page.MaxCount = scan.maxRecordCount
 	} else if page.IsDescending = read.IsDescending; read.After != "" {

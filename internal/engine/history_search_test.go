@@ -60,7 +60,7 @@ func (m *model) appendHistoryEntries(random *rand.Rand, hasMarks bool) []protoco
 func generatePageRead(random *rand.Rand) *protocol.Read {
 	read := &protocol.Read{
 		Kind: protocol.ReadSearch, Routing: longRoutings[random.IntN(len(longRoutings))], Limit: []uint32{0, 1, 3, 10, 100}[random.IntN(5)],
-		IsDescending: random.IntN(2) == 0, OmitsSource: random.IntN(4) == 0,
+		IsDescending: random.IntN(2) == 0, OmitsSource: random.IntN(4) == 0, OmitsTotal: random.IntN(3) == 0,
 	}
 	if random.IntN(3) != 0 {
 		read.After = generateHistoryID(random, read.Routing)
@@ -120,19 +120,20 @@ func writeLongHistory(t *testing.T, e *testEngine, m *model, documentCount int) 
 func TestPageOfLongHistoryIsBounded(t *testing.T) {
 	e, m := openTestEngine(t, vfs.NewMem(), 256<<20, func(options *Options) { options.maxBoundedSearchSize = 16 << 10 }), newModel(nil)
 	writeLongHistory(t, e, m, 4000)
-	requireBoundedPages := func() {
+	requireBoundedPages := func(omitsTotal bool) {
 		t.Helper()
 		for _, after := range []string{"", "8"} {
 			for _, isDescending := range []bool{false, true} {
-				read := &protocol.Read{Kind: protocol.ReadSearch, Routing: "depot", Limit: 10, After: after, IsDescending: isDescending}
+				read := &protocol.Read{Kind: protocol.ReadSearch, Routing: "depot", Limit: 10, After: after, IsDescending: isDescending, OmitsTotal: omitsTotal}
 				result, err := e.ReadBounded(1, read)
 				requireNoError(t, err)
 				requireEqual(t, fmt.Sprintf("result of %+v", read), result, m.computeResult(read))
 			}
 		}
 	}
+	requireBoundedPages(true)
 	m.checkPage(t, e, &protocol.Read{Kind: protocol.ReadSearch, Routing: "depot", Limit: 10})
-	requireBoundedPages()
+	requireBoundedPages(false)
 
 	// The count follows each kind of change without another scan.
 	e.Apply(1, m.appendWrite(m.log[0].Key, nil))
@@ -140,7 +141,7 @@ func TestPageOfLongHistoryIsBounded(t *testing.T) {
 	e.Apply(1, m.appendWrite(protocol.NewKey("depot", "depot"), []byte("{}")))
 	e.Apply(1, m.expirePartitions(m.summary.Timeline.ListMarks()[1].LastSeqNo))
 	e.flushThrough(t, 1, m.getSeqNo())
-	requireBoundedPages()
+	requireBoundedPages(false)
 
 	read := &protocol.Read{Kind: protocol.ReadSearch, Routing: "depot", Limit: 10, IDs: []string{m.log[3000].Key.GetID(), "absent"}}
 	result, err := e.ReadBounded(1, read)

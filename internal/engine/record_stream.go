@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -34,8 +35,23 @@ type recordWriter struct {
 	recordCount uint64
 }
 
+// compressorPool bounds the memory of a backup of many copies. An unused compressor would keep its half megabyte for two
+// garbage collections, because it contains a sync.Pool.
+var compressorPool = sync.Pool{New: func() any { return s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(streamBlockSize)) }}
+
 func newRecordWriter(output io.Writer) *recordWriter {
-	return &recordWriter{Writer: s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(streamBlockSize))}
+	compressor := compressorPool.Get().(*s2.Writer)
+	compressor.Reset(output)
+	return &recordWriter{Writer: compressor}
+}
+
+// Close ends the stream, and the use of w.
+func (w *recordWriter) Close() error {
+	err := w.Writer.Close()
+	w.Reset(nil)
+	compressorPool.Put(w.Writer)
+	w.Writer = nil
+	return err
 }
 
 func (w *recordWriter) writeRecord(key protocol.Key, value []byte) (isWritten bool) {

@@ -191,6 +191,9 @@ func getSourceSize(document *protocol.Document, value []byte, large *storage.Lar
 
 // useLargeSource completes the Source of a document that was decoded from value, and calls use with the whole value.
 func useLargeSource(tables *storage.View, document *protocol.Document, value []byte, large *storage.LargeValue, use func(whole []byte)) error {
+	if tables.IsMemoryOnly {
+		return ErrNotCached
+	}
 	return storage.ClassifyReadError(large.Use(tables.IsBounded, func(whole []byte) {
 		document.Source = whole[len(value)-len(document.Source):]
 		use(whole)

@@ -83,7 +83,7 @@ func TestHungFlushIsOverdueUntilItEnds(t *testing.T) {
 	defer opened.Close()
 	s := &storage{
 		environment: environment{options: &Options{}}, engine: opened, log: &wal.Log{}, recovery: &recovery.Service{},
-		workers: &workerPool{points: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
+		workers: &workerPool{coldLookups: &workQueue{}, coldReads: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
 	}
 	// isStalledAfter scales FailureTimeout, so that the stall has lasted timeoutCount timeouts.
 	isStalledAfter := func(timeoutCount time.Duration) bool {

@@ -44,11 +44,8 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 
 // allowFilterRead prefers the cursor for dense keys. A filter that is not loaded costs a read per key, and the
 // cursor at most one per chunk.
-func (f *keyFinder) allowFilterRead() error {
-	if f.isSparse {
-		return nil
-	}
-	return ErrNotCached
+func (f *keyFinder) allowFilterRead(table.FilterKind) (readsPage bool, err error) {
+	return f.isSparse, nil
 }
 
 func (f *keyFinder) closeCursors() (err error) {

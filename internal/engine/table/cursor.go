@@ -3,11 +3,12 @@ package table
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"syncset/internal/core/protocol"
@@ -23,6 +24,8 @@ type Selection struct {
 	IsSequential bool
 	// IsBounded suits a goroutine that must not be occupied for long. The cursor can end with ErrNotBounded.
 	IsBounded bool
+	// IsMemoryOnly ends the cursor with ErrNotCached instead of waiting for the disk, or of reading a large chunk.
+	IsMemoryOnly bool
 }
 
 // Cursor reads a sequence of tables with ascending keys. It keeps its buffers after Close, for the next Open.
@@ -33,8 +36,9 @@ type Cursor struct {
 	reader  *sharedReader
 	index   indexIterator
 	entries rowblk.Iter
-	// blocks holds the blocks of a sequential scan.
-	blocks block.BufferPool
+	// blocks holds the index blocks of a sequential scan, and dataBlock the stored form of chunk.
+	blocks    block.BufferPool
+	dataBlock []byte
 	// separator is at least the last key of chunk, of which remainder follows the current record.
 	separator, chunk, remainder []byte
 	key, value                  []byte
@@ -146,8 +150,9 @@ func (c *Cursor) readChunk() bool {
 	}
 	c.remainder = c.chunk
 	if isLarge {
-		c.large, err = t.loadLargeValue(c.reader, c.index.handle, c.selection)
-		c.remainder = c.large.records
+		if c.large, err = t.loadLargeValue(c.reader, c.index.handle, c.selection); err == nil {
+			c.remainder = c.large.records
+		}
 	}
 	c.recordError(err)
 	return err == nil
@@ -159,12 +164,12 @@ func (c *Cursor) decodeSmallChunk() (isLarge bool, err error) {
 	if c.index.handle.Length > uint64(maxSize) {
 		return true, nil
 	}
-	data, err := c.reader.readBlock(c.index.handle, blockkind.SSTableData, c.index.pool)
-	if err != nil {
+	size := int(c.index.handle.Length) + block.TrailerLen
+	c.dataBlock = slices.Grow(c.dataBlock[:0], size)[:size]
+	if err := c.reader.readDataBlock(c.index.handle, c.dataBlock, c.selection.IsMemoryOnly); err != nil {
 		return false, err
 	}
-	defer data.Release()
-	stored, err := getStoredChunk(&c.entries, data.BlockData())
+	stored, err := getStoredChunk(&c.entries, c.dataBlock[:c.index.handle.Length])
 	if err != nil || getDecodedSize(stored) > maxSize {
 		return err == nil, err
 	}
@@ -180,19 +185,26 @@ func (c *Cursor) openTable() bool {
 	if c.reader != nil {
 		return true
 	}
-	if c.reader, c.err = c.tables[0].acquireReader(c.selection.IsSequential); c.err != nil {
+	if !c.selection.IsMemoryOnly {
+		c.reader, c.err = c.tables[0].acquireReader(c.selection.IsSequential)
+	} else if c.reader = c.tables[0].findReader(true); c.reader == nil {
+		c.err = ErrNotCached
+	}
+	if c.err != nil {
 		return false
 	}
 	var pool *block.BufferPool
 	if c.selection.IsSequential {
 		pool = &c.blocks
 	}
-	c.index.openIndex(c.reader, pool, c.selection.AfterSeqNo)
+	c.index.openIndex(c.reader, pool, &c.selection)
 	return true
 }
 
 func (c *Cursor) recordError(err error) {
-	if err != nil {
+	if errors.Is(err, ErrNotCached) {
+		c.err = cmp.Or(c.err, ErrNotCached)
+	} else if err != nil {
 		c.err = cmp.Or(c.err, fmt.Errorf("table %s: %w", c.tables[0].Path, err))
 	}
 }
@@ -219,5 +231,8 @@ func (c *Cursor) ReleaseRecord() {
 	clear(c.reversed.records)
 	if c.decodedTable != nil && cap(c.chunk) > 6*c.decodedTable.cache.limits.ChunkSize {
 		c.chunk, c.decodedTable = nil, nil
+	}
+	if cap(c.dataBlock) > 2*cap(c.chunk) {
+		c.dataBlock = nil
 	}
 }

@@ -42,8 +42,8 @@ const probeSampleInterval = 32
 // bitsPerHash gives 0.1% and 0.4% of false positives.
 var bitsPerHash = [FilterKindCount]int{RoutingFilter: 16, KeyFilter: 12}
 
-// ErrNotCached reports that a read that is limited to memory would have to read a table.
-var ErrNotCached = errors.New("the read needs a table")
+// ErrNotCached reports that a read that is limited to memory would have to wait for the disk.
+var ErrNotCached = errors.New("the read needs the disk")
 
 // Filter answers from memory between Load and Unload, and otherwise reads one page per probe.
 type Filter struct {
@@ -64,6 +64,9 @@ type Probe struct {
 	isPrefix  bool
 }
 
+// MissHandler reports whether a probe may read a filter's page. If not, it can end the probe with an error.
+type MissHandler func(FilterKind) (readsPage bool, err error)
+
 // NewKeyProbe returns the probe for one key.
 func NewKeyProbe(key protocol.Key) Probe {
 	prefix := key.GetRoutingPrefix()
@@ -80,8 +83,8 @@ func NewRoutingProbe(prefix protocol.Key) Probe {
 }
 
 // MayMatch returns false only if the location has no key that the probe selects. onMiss is called
-// before a filter's page is read, and can prevent that with an error.
-func (p *Probe) MayMatch(location *Location, onMiss func() error) (mayMatch bool, err error) {
+// for a filter that is not loaded. Unless it allows the read of a page, that filter matches.
+func (p *Probe) MayMatch(location *Location, onMiss MissHandler) (mayMatch bool, err error) {
 	// Most probes end at this line, without an access to the table. The sampled ones count only within its keys.
 	if hash := p.hashes[RoutingFilter]; location.routingLine != nil && hash%probeSampleInterval != 0 && !probeLine(location.routingLine, hash) {
 		return false, nil
@@ -149,11 +152,11 @@ func probeLine(line *[LineSize]byte, hash uint64) bool {
 	return found != 0
 }
 
-func (f *Filter) probeStored(hash uint64, onMiss func() error) (mayContain bool, err error) {
+func (f *Filter) probeStored(hash uint64, onMiss MissHandler) (mayContain bool, err error) {
 	if f.GetSize() == 0 {
 		return false, nil
-	} else if err := onMiss(); err != nil {
-		return false, err
+	} else if readsPage, err := onMiss(f.kind); !readsPage {
+		return err == nil, err
 	}
 	index := selectLine(hash, f.table.FilterLineCounts[f.kind])
 	err = f.readPages(index/linesPerPage, 1, false, func(page []byte) { mayContain = probeLine(getLine(page, index%linesPerPage), hash) })

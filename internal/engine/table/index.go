@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 )
 
@@ -25,12 +24,6 @@ func readIndexHandle(reader *sstable.Reader) (block.Handle, error) {
 	_, size := block.DecodeHandle(footer[1:])
 	handle, _ := block.DecodeHandle(footer[1+size:])
 	return handle, err
-}
-
-// readBlock uses the block cache, unless pool is set.
-func (r *sharedReader) readBlock(handle block.Handle, kind block.Kind, pool *block.BufferPool) (block.BufferHandle, error) {
-	return r.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: pool}, nil, handle, kind,
-		func(*block.Metadata, []byte) error { return nil })
 }
 
 // getStoredChunk returns the value of a data block's only entry.
@@ -52,7 +45,8 @@ type indexIterator struct {
 	reader *sharedReader
 	pool   *block.BufferPool
 	// afterSeqNo skips the chunks that have no record with a higher seq_no.
-	afterSeqNo uint64
+	afterSeqNo   uint64
+	isMemoryOnly bool
 	// levels[0] reads the root block. The entries of levels[leafLevel] are chunks.
 	levels    [2]rowblk.IndexIter
 	leafLevel int
@@ -61,8 +55,8 @@ type indexIterator struct {
 	err    error
 }
 
-func (i *indexIterator) openIndex(reader *sharedReader, pool *block.BufferPool, afterSeqNo uint64) {
-	i.reader, i.pool, i.afterSeqNo, i.leafLevel, i.err = reader, pool, afterSeqNo, 0, nil
+func (i *indexIterator) openIndex(reader *sharedReader, pool *block.BufferPool, selection *Selection) {
+	i.reader, i.pool, i.afterSeqNo, i.isMemoryOnly, i.leafLevel, i.err = reader, pool, selection.AfterSeqNo, selection.IsMemoryOnly, 0, nil
 	if reader.Attributes.Has(sstable.AttributeTwoLevelIndex) {
 		i.leafLevel = 1
 	}
@@ -75,7 +69,7 @@ func (i *indexIterator) closeIndex() error {
 
 func (i *indexIterator) loadLevel(level int, handle block.Handle) bool {
 	var data block.BufferHandle
-	if data, i.err = i.reader.readBlock(handle, blockkind.SSTableIndex, i.pool); i.err == nil {
+	if data, i.err = i.reader.readIndexBlock(handle, i.pool, i.isMemoryOnly); i.err == nil {
 		i.err = i.levels[level].InitHandle(comparer, data, block.NoTransforms)
 	}
 	return i.err == nil

@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -111,6 +110,8 @@ func (t *Table) loadLargeValue(reader *sharedReader, handle block.Handle, select
 	id := chunkID{t.cacheID, handle.Offset}
 	if cached := t.cache.large.getValue(id); cached != nil && !selection.IsSequential {
 		return cached, nil
+	} else if selection.IsMemoryOnly {
+		return nil, ErrNotCached
 	}
 	v := &LargeValue{table: t, handle: handle}
 	err := v.decodeChunk(reader, selection.IsBounded, func(records, value []byte) { v.records, v.Size = records, len(value) })
@@ -144,7 +145,7 @@ func (v *LargeValue) Use(isBounded bool, use func(value []byte)) error {
 
 // decodeChunk bypasses Pebble's allocator, whose memory the garbage collector cannot see.
 func (v *LargeValue) decodeChunk(reader *sharedReader, isBounded bool, use func(records, value []byte)) error {
-	c, file := v.table.cache, reader.BlockReader()
+	c := v.table.cache
 	releaseStored, err := c.reserveMemory(&c.large.storedBudget, int(v.handle.Length), isBounded)
 	if err != nil {
 		return err
@@ -152,13 +153,8 @@ func (v *LargeValue) decodeChunk(reader *sharedReader, isBounded bool, use func(
 	releaseStored = sync.OnceFunc(releaseStored)
 	defer releaseStored()
 	data := resources.AllocateBuffer(int(v.handle.Length) + block.TrailerLen)
-	if err := file.Readable().ReadAt(context.Background(), data, int64(v.handle.Offset)); err != nil {
+	if err := reader.readDataBlock(v.handle, data, false); err != nil {
 		return err
-	}
-	// After a mismatch, block.ValidateChecksum searches for the flipped bit, which takes minutes for a large block.
-	checksummer, trailer := block.Checksummer{Type: file.ChecksumType()}, data[v.handle.Length:]
-	if checksummer.Checksum(data[:v.handle.Length], trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
-		return fmt.Errorf("checksum mismatch in the block at offset=%d", v.handle.Offset)
 	}
 	stored, err := getStoredChunk(&rowblk.Iter{}, data[:v.handle.Length])
 	if err != nil {

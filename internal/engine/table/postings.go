@@ -18,7 +18,7 @@ func (w *Writer) AddFiltered(key, value []byte, seqNo uint64, filterKey []byte) 
 }
 
 // MayHavePrefix returns false only if none of the ascending tables got filterKey in AddFiltered. onMiss is as in MayMatch.
-func MayHavePrefix(tables []*Table, filterKey []byte, onMiss func() error) (bool, error) {
+func MayHavePrefix(tables []*Table, filterKey []byte, onMiss MissHandler) (bool, error) {
 	probe := NewRoutingProbe(protocol.ViewKey(filterKey))
 	if index := findTable(tables, probe.key); index < len(tables) {
 		return probe.MayMatch(&Location{table: tables[index]}, onMiss)

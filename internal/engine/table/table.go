@@ -81,6 +81,7 @@ type Cache struct {
 type sharedReader struct {
 	*sstable.Reader
 	indexHandle block.Handle
+	pageCache   pageCacheReader
 	userCount   atomic.Int32
 }
 
@@ -129,13 +130,7 @@ func (t *Table) acquireReader(isSequential bool) (*sharedReader, error) {
 	if isSequential {
 		return openReader(c.fileSystem, t.Path, vfs.SequentialReadsOption, sstable.ReaderOptions{Comparer: comparer})
 	}
-	c.mutex.Lock()
-	reader, isCached := c.readers.Get(t)
-	if isCached {
-		reader.userCount.Add(1)
-	}
-	c.mutex.Unlock()
-	if isCached {
+	if reader := t.findReader(false); reader != nil {
 		return reader, nil
 	}
 	options := c.readerOptions
@@ -148,6 +143,18 @@ func (t *Table) acquireReader(isSequential bool) (*sharedReader, error) {
 		c.readers.Add(t, reader)
 	}
 	return reader, err
+}
+
+// findReader is acquireReader for an open file. It returns nil for any other, and for one that lacks a needed descriptor.
+func (t *Table) findReader(needsDescriptor bool) *sharedReader {
+	t.cache.mutex.Lock()
+	defer t.cache.mutex.Unlock()
+	reader, isCached := t.cache.readers.Get(t)
+	if !isCached || needsDescriptor && reader.pageCache.descriptor == vfs.InvalidFd {
+		return nil
+	}
+	reader.userCount.Add(1)
+	return reader
 }
 
 // setNumber assigns to a field whose type Pebble does not export.
@@ -164,7 +171,7 @@ func openReader(fileSystem vfs.FS, path string, access vfs.OpenOption, options s
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	reader := &sharedReader{}
+	reader := &sharedReader{pageCache: pageCacheReader{descriptor: file.Fd()}}
 	if reader.Reader, err = sstable.NewReader(context.Background(), readable, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), readable.Close())
 	}
