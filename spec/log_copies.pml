@@ -1,6 +1,6 @@
 /*
  * One shard with min_in_sync_copies = 2, two complete copies and up to two log copies: their addition, base copies,
- * the fetch of a candidate, promotion, and restart with an old disk. shard.pml covers the rest of the protocol.
+ * rebuilds, the fetch of a candidate, promotion, and restart with an old disk. shard.pml covers the rest of the protocol.
  *
  * Every step of the main loop is one atomic action, and any enabled action may run next. A lost disk is a schedule
  * in which its copy takes no further step. A MUTATION_* macro replaces one rule with a simpler, incorrect one.
@@ -28,6 +28,8 @@ Copy copies[COPY_COUNT];
 byte config_version = 1, primary_term = 1, primary = 0, in_sync = 3, verified = 3;
 byte base_copies, pending_copies, used_copies = COMPLETE_COPIES, log_start, requested_additions;
 bool is_primary_incarnation_current = true;
+/* These elements of base_copies stand for recovering candidates, which may lack the entry at log_start. */
+byte rebuilt_copies;
 
 /* Seal answers for the current config_version and incarnations. */
 byte answered, answer[COPY_COUNT];
@@ -46,7 +48,7 @@ hidden byte next_members;
 /* By log matching, a log that holds an entry holds all earlier ones. */
 #define HOLDS_START(n, l) (copies[l].start == 0 || copies[n].log[LAST(copies[l].start)] == copies[l].log[LAST(copies[l].start)])
 #define HOLDS_ACKNOWLEDGED(n) (acknowledged_length == 0 || copies[n].log[LAST(acknowledged_length)] == acknowledged[LAST(acknowledged_length)])
-#define CAN_CONTINUE(n, l) (!CONTAINS(base_copies & ~old_disks, n) || !CONTAINS(in_sync, l) || HOLDS_START(n, l))
+#define CAN_CONTINUE(n, l) (!CONTAINS(base_copies & ~old_disks & ~rebuilt_copies, n) || !CONTAINS(in_sync, l) || HOLDS_START(n, l))
 
 inline check_invariants() {
   /* The owner of the current term has the documents, and every acknowledged write. */
@@ -159,6 +161,7 @@ inline commit_next_members() {
   base_copies = base_copies | (in_sync & COMPLETE_COPIES);
   in_sync = (COUNT(next_members) >= 2 -> next_members : in_sync);
   base_copies = base_copies & ~in_sync;
+  rebuilt_copies = rebuilt_copies & ~in_sync;
   pending_copies = pending_copies & ~in_sync;
   if
   :: (next_members & COMPLETE_COPIES) == COMPLETE_COPIES -> in_sync = COMPLETE_COPIES; log_start = 0; pending_copies = 0
@@ -182,6 +185,15 @@ inline commit_addition(r) {
 #else
 #define CAN_EMPTY(n) false
 #endif
+
+/* The base copy is lost, and an empty recovering copy takes its index. Its snapshot is an append. A new id needs a new version. */
+#define CAN_REBUILD(n) (HAS_REBUILDS && CONTAINS(base_copies & ~rebuilt_copies, n) && !IS_PRIMARY(n) && config_version < MAX_VERSION)
+inline start_rebuild(n) {
+  truncate_log(n, 0);
+  rebuilt_copies = rebuilt_copies | BIT(n);
+  copies[1 - n].matched = copies[1 - n].matched & ~BIT(n);
+  increment_version()
+}
 
 /* ---- Promotion ---- */
 
@@ -218,7 +230,12 @@ inline fetch_entries(n, l, count) {
 #else
 #define CANDIDATES (answered & COMPLETE_COPIES)
 #endif
-#define CAN_PROMOTE(n) (CONTAINS(CANDIDATES, n) && (CONTAINS(verified, n) || HAS_ENOUGH_WITNESSES && IS_HIGHEST(n)))
+#ifdef MUTATION_PROMOTE_REBUILD_AT_LOG_START
+#define IS_UP_TO_DATE(n) (IS_HIGHEST(n) || CONTAINS(rebuilt_copies, n) && copies[n].length >= log_start)
+#else
+#define IS_UP_TO_DATE(n) IS_HIGHEST(n)
+#endif
+#define CAN_PROMOTE(n) (CONTAINS(CANDIDATES, n) && (CONTAINS(verified, n) || HAS_ENOUGH_WITNESSES && IS_UP_TO_DATE(n)))
 #ifdef MUTATION_ADD_BASE_COPY_THEN_PROMOTE
 #define ONLY_ADDS(n) CONTAINS(base_copies, n)
 #else
@@ -236,6 +253,13 @@ inline commit_promotion(n) {
   fi;
   verified = verified | BIT(n);
   commit_next_members()
+}
+
+/* A recovering candidate on the log copy's node replaces it. The old primary stays a member, and log_start is cleared. */
+#define CAN_REPLACE_LOG_COPY(n) (CONTAINS(rebuilt_copies, n) && CAN_PROMOTE(n))
+inline replace_log_copy(n) {
+  answered = BIT(primary) | BIT(n);
+  commit_promotion(n)
 }
 
 /* Node n receives the current configuration. A term whose no-op exceeds the bound does not start. */
@@ -326,6 +350,8 @@ inline normalize_copy(n) {
   ACTION(CAN_ACKNOWLEDGE(n), acknowledge(n)) \
   ACTION(CAN_LEARN(n), learn_configuration(n)) \
   ACTION(CAN_EMPTY(n), truncate_log(n, 0)) \
+  ACTION(CAN_REBUILD(n), start_rebuild(n)) \
+  ACTION(CAN_REPLACE_LOG_COPY(n), replace_log_copy(n)) \
   LOG_COPY_ACTIONS(n, 2) LOG_COPY_ACTIONS(n, 3)
 
 active proctype run_shard() {
