@@ -13,7 +13,7 @@ by a reader who had not written them. It took an hour on eight cores of a busy m
 | After a recovery of diverged states, a shard from the rejected history expired documents by the other history's clock | A document expired after 7.7 of 30 s. After 33 s without the fork, and with the fix | The recovered clock and watermark are the lower ones | `TestRecoveryTakesTheClockOfAHistoryFromWhichAShardContinues` |
 | A node could never start after such a recovery, because another node's copy had the id of one of its own | Eight recoveries in one random run | Only a conflict on the node itself counts | `TestNodeStartsAfterARecoveryWithACopyWhoseIDAnotherNodeHas` |
 | A cluster was started from images, and a later snapshot was restored. A consumer skipped restored documents and kept lost ones | On real processes | A shard's manifest names the cluster state, and a restore checks that it is an ancestor | `TestCursorOfARolledBackClusterRereadsALaterSnapshot` |
-| [The same with two nodes' images alone](bug-restore-after-undetected-old-disks-skips-changes.md) | Repeated, and absent with intact disks | Open | Its script |
+| [The same with two nodes' images alone](bug-restore-after-undetected-old-disks-skips-changes.md) | Repeated, and absent with intact disks | A later change; see that entry | The same |
 | A retention that was removed, set again and then shortened was late, because the marks had been thinned by the time without it | 13.4 s late at a bound of 6.9 s, and 1.3 s with the fix | The primary exempts those marks from thinning | `TestTimeWithoutARetentionDoesNotWidenEarlierMarks` |
 | [A purged deletion was undone silently](bug-separate-salvage-revives-purged-deletion.md) | Known from an earlier test | A conflict or a failed import | See that entry |
 | A retry through a second recovery got another node's result | Simulator seed 27544, reported by another run | The rule uses the recoveries around the request's start | `TestRetryAfterARecoveryNeverGetsTheResultOfAnotherNodesRequest` |

@@ -4,7 +4,7 @@ This is a model-run test of [log copies](log-copies.md), by a tester who did not
 
 ## Finds
 
-[One is open](bug-cut-off-survivor-keeps-its-role.md). The six below are fixed. Each test failed without its fix, and the existing tests show the same steps without the trigger.
+[One was fixed later](bug-cut-off-survivor-keeps-its-role.md). The six below are fixed. Each test failed without its fix, and the existing tests show the same steps without the trigger.
 
 | Trigger | Effect | Fix | Test |
 |---|---|---|---|

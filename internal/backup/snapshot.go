@@ -74,14 +74,27 @@ func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, sh
 			}
 			defer closeSource()
 			state := j.Node.GetState()
+			if err := j.raiseSnapshotFloor(ctx, state, shard, source.Manifest.Summary.Applied); err != nil {
+				return err
+			}
 			source.Manifest.Summary = state.ExcludeAgePause(state.FindIndexByUUID(shard.IndexUUID), source.Manifest.Summary)
 			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, PartSize: repository.LargePartSize, Logger: j.Logger}
 			historyNumber := getHistoryNumber(state, shard, source.Manifest.Summary.Applied.Term)
 			return upload.UploadShard(ctx, source, repository.ShardManifest{
-				Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber, StateID: state.GetID(),
+				Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber, StateID: j.Node.GetState().GetID(),
 			})
 		})
 	})
+}
+
+// raiseSnapshotFloor returns nil once no later primary of the shard can lack the entry at position.
+func (s *Service) raiseSnapshotFloor(ctx context.Context, state *cluster.State, shard repository.Shard, position protocol.Position) error {
+	if index := state.FindIndexByUUID(shard.IndexUUID); index != nil {
+		if request := state.BuildSnapshotFloorRequest(index.FirstShardId+uint64(shard.Number), position); request != nil {
+			return s.sendRequest(ctx, request)
+		}
+	}
+	return nil
 }
 
 // openSource captures the copy once its write buffers fit within maxPinnedSize. It pins nothing while it waits.

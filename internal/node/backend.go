@@ -43,7 +43,9 @@ func (n *Node) GetLeaderName() string {
 // ExecuteAdmin implements service.Backend.
 func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	response, err := n.control.ExecuteAdmin(ctx, request)
-	if err == nil && response.Error == protocol.AdminError_ADMIN_ERROR_NONE && !request.GetGetStatus() && !request.GetGetStateVersion() {
+	// A snapshot raises thousands of floors, and a recovery that loses one still compares all copies.
+	needsSaving := !request.GetGetStatus() && !request.GetGetStateVersion() && request.GetRaiseSnapshotFloor() == nil
+	if err == nil && response.Error == protocol.AdminError_ADMIN_ERROR_NONE && needsSaving {
 		if err := n.WaitUntilStateIsSaved(ctx); err != nil {
 			return nil, fmt.Errorf("the change is committed, but no node has saved it; repeat the request: %w", err)
 		}

@@ -39,5 +39,23 @@ func init() {
 		{name: "let a restarted log copy be the only witness", scenario: "log_copy_with_old_disk", patches: []patch{
 			{logCopyStateSource, "member.GetIsLogCopy() && s.IsCopyVerified(member)", "member.GetIsLogCopy()"},
 		}},
+		{name: "let the operator's copy serve before its fetch", seedStep: 5, patches: []patch{
+			{"cluster/log_copy_recovery.go", "\t\tmember.VerifiedIncarnation = 0\n", ""},
+		}},
+		{name: "drop the log copy on the operator's node", scenario: "log_copy_accept_data_loss_on_one_node", patches: []patch{
+			{"cluster/log_copy_recovery.go", "shard.Recovering = []*protocol.Copy{{Id: chosen.Id, NodeId: chosen.NodeId}}", "return"},
+		}},
+		{name: "seal a log copy without a candidate", scenario: "log_copy_not_sealed_for_empty_rebuild", patches: []patch{
+			{"failover/log_copies.go", "return slices.DeleteFunc(sealable, (*protocol.Copy).GetIsLogCopy)", "return sealable"},
+		}},
+		{name: "seal an empty rebuild", scenario: "log_copy_not_sealed_for_empty_rebuild", patches: []patch{
+			{logCopySource, "!cluster.ReachesLogStart(shard, c.log.getLast())", "false"},
+		}},
+		{name: "wait for the entries of a primary that is cut off", scenario: "log_copy_survivor_cut_off", patches: []patch{
+			{"failover/log_copies.go", "reply.GetPosition().Compare(logEnd) > 0", "reply.GetPosition().Compare(logEnd) > 1"},
+		}},
+		{name: "promote a log that is shorter than a snapshot", scenario: "snapshot_floor_with_two_old_disks", patches: []patch{
+			{promotionSource, "Compare(GetSnapshotFloor(shard)) < 0", "Compare(GetSnapshotFloor(shard)) < -1"},
+		}},
 	}...)
 }

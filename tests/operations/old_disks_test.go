@@ -103,6 +103,30 @@ func TestOldDisksWaitForAnIntactCopy(t *testing.T) {
 	})
 }
 
+// The images are usually too recent for their stamps to reveal them. If the shard continued from them, a feed consumer would take
+// the snapshot for a prefix of what it has read, and skip its documents after a restore.
+func TestOldDisksDoNotServeWithoutTheWritesOfASnapshot(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}}, 1, 2)
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "backups"}}`)
+	oldNodes := f.GetNodes()[:2]
+	images := []string{f.saveImage(t, oldNodes[0]), f.saveImage(t, oldNodes[1])}
+	f.RequireGreen()
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/recent", "{}")
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/first?wait_for_completion=true", "")
+	devcluster.KillAll(f.GetProcesses()...)
+	for index, image := range images {
+		f.swapDirectory(oldNodes[index], image)
+	}
+	f.RequireNoError(devcluster.StartAll(append(f.GetControllers(), oldNodes...)...))
+	f.waitForReport("are on old disks")
+	f.RequireStatus(http.StatusServiceUnavailable, http.MethodGet, "/scans/_doc/recent?timeout=3s", "")
+
+	f.RequireNoError(f.GetNodes()[2].Start())
+	f.RequireGreen()
+	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/recent", "")
+	f.requireDocuments()
+}
+
 // Without replicas, one wrong mark would leave a shard unavailable.
 func TestCrashesAndACopiedDirectoryGiveNoMark(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1, RackCount: 1, ControllerCount: 1}, 1, 0)

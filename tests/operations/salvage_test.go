@@ -61,6 +61,33 @@ func (f *fixture) requireSources(expected map[string]string) {
 	}
 }
 
+// The crash follows the acknowledgement at once, so usually no copy has a commit mark for the write.
+func TestWriteJustBeforeACrashIsImportedOrNamed(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}, 1, 2)
+	nodes := f.GetNodes()
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/last", `{"state":"last"}`)
+	devcluster.KillAll(nodes...)
+	path := f.salvageNodes(nodes...)
+	lines, err := os.ReadFile(path)
+	f.RequireNoError(err)
+	for _, node := range nodes {
+		f.RequireNoError(node.Wipe())
+	}
+	f.RequireNoError(devcluster.StartAll(nodes...))
+	f.waitForSuccess("accept-data-loss", "--url", nodes[0].URL, "--index", "scans", "--shard", "0", "--node", nodes[0].Name, "--allow-empty-primary")
+	f.RequireGreen()
+
+	_, err = f.runOnNode("import", "--index", "scans", path)
+	if unconfirmedCount := bytes.Count(lines, []byte(`"_unconfirmed":true`)); unconfirmedCount > 0 {
+		requireErrorContains(t, err, "--replace-existing", fmt.Sprintf("rejected lines: %d;", unconfirmedCount))
+		f.requireSources(map[string]string{"last": ""})
+		_, err = f.runOnNode("import", "--index", "scans", "--replace-existing", path)
+	}
+	f.RequireNoError(err)
+	f.requireSources(map[string]string{"last": `{"state":"last"}`})
+	f.requireDocuments()
+}
+
 // The outdated copy's node is the first primary, so the two files end in different terms.
 func TestSalvagedCopiesCanBeImportedInEitherOrder(t *testing.T) {
 	testutil.SkipUnlessLong(t)

@@ -86,6 +86,10 @@ type dataLoss struct {
 	survivors  []qualifiedCopyID
 	// hasUndetectedImages is set if several survivors are on old disks that the control plane cannot detect.
 	hasUndetectedImages bool
+	// isUnsaved is set by recordUnsavedAcceptance.
+	isUnsaved bool
+	// source is set if the next history must include a log copy's entries.
+	source *acceptedSource
 }
 
 // suspendSafetyChecks exempts a shard until a no-op of firstTerm or later commits. state lists the copies that the shard continues with.
@@ -139,6 +143,7 @@ func (c *checker) resumeSafetyChecks(stored *storedCopy, entry *protocol.Entry) 
 	}
 	c.world.writeTrace("checks of shard %d resume at %s", stored.shard, entry.Position)
 	c.world.countEvent("checks resumed after a loss")
+	c.checkAcceptedSource(history.loss.source, stored.engine.log)
 	for i := range history.committed {
 		c.setCommittedPosition(&history.committed[i], protocol.Position{})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
 )
 
 // forkSeedInterval selects the seeds that also simulate a cluster whose shard gets two histories.
@@ -60,11 +61,16 @@ func (w *world) acceptDataLossEarly(*node) {
 			w.restartMachine(m, nil)
 		}
 	}
+	w.scheduleAcceptance(shard, chosen)
+}
+
+// scheduleAcceptance repeats the command until the shard has a new history.
+func (w *world) scheduleAcceptance(shard *protocol.Shard, chosen *node) {
 	for attempt := range time.Duration(8) {
 		w.scheduleEvent(attempt*maxFaultDuration/16, nil, func() {
 			current := w.checker.state.GetShard(shard.Id)
 			if w.isInjectingFaults && w.findLeader() != nil && current != nil && current.HistoryId == shard.HistoryId {
-				w.submitAdmin(buildDataLossRequest(shard.Id, chosen))
+				w.submitAdmin(w.buildDataLossRequest(shard.Id, chosen))
 			}
 		})
 	}

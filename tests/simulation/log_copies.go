@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
 )
 
 // logCopySeedInterval selects the seeds that run another cluster, whose faults aim at log copies.
@@ -27,7 +29,8 @@ func drawLogCopyOptions(s *scheduler) options {
 	o.retainedEntryCount, o.hasSlowSnapshots = drawElement(s, 0, 5, 5), true
 	o.faultInterval, o.triggerRate = drawElement(s, 400*time.Millisecond, time.Second), drawElement(s, 0, 0.05, 0.15)
 	o.faults = append(o.faults[:min(len(o.faults), 3)],
-		fault{"crash of all replicas", (*world).crashReplicas}, fault{"loss of a survivor", (*world).loseSurvivor}, fault{"loss of a survivor", (*world).loseSurvivor})
+		fault{"crash of all replicas", (*world).crashReplicas}, fault{"loss of a survivor", (*world).loseSurvivor}, fault{"loss of a survivor", (*world).loseSurvivor},
+		fault{"acceptance beside a log copy", (*world).acceptDataLossBesideLogCopy}, fault{"start of a backup", (*world).startBackup})
 	if s.drawBool(0.5) {
 		o.faults = append(o.faults, fault{"old disk", (*world).rollBackNode})
 	}
@@ -70,6 +73,74 @@ func (w *world) loseSurvivor(target *node) {
 		return
 	}
 	w.crashReplicas(target)
+}
+
+// acceptDataLossBesideLogCopy stops the primary of a shard with base copies and restarts its log copies, so that no promotion
+// is possible. The operator then chooses target, or another node if that has no complete copy. Without such a shard it makes one.
+func (w *world) acceptDataLossBesideLogCopy(target *node) {
+	for shard := range w.checker.state.IterateShards {
+		if len(shard.BaseCopies) == 0 {
+			continue
+		}
+		for _, member := range shard.InSync {
+			if m := w.nodesByID[member.NodeId].machine; member.IsLogCopy {
+				w.stopMachine(m, false)
+				w.startMachine(m)
+			} else {
+				w.restartMachine(m, nil)
+			}
+		}
+		chosen := target
+		if cluster.FindPromotableCopy(shard, target.disk.nodeID) == nil {
+			chosen = w.nodesByID[drawElement(w.scheduler, slices.Concat(shard.BaseCopies, shard.Recovering)...).NodeId]
+		}
+		w.startMachine(chosen.machine)
+		w.scheduleAcceptance(shard, chosen)
+		return
+	}
+	w.crashReplicas(target)
+}
+
+// interruptRebuild sometimes accepts a data loss on n while the snapshot that it has just installed is still behind.
+func (w *world) interruptRebuild(n *node) {
+	if w.options.hasSlowSnapshots && w.isInjectingFaults && w.drawBool(0.2) && w.hasShard((*protocol.Shard).UsesLogCopies) {
+		w.scheduleEvent(0, nil, func() {
+			if w.isInjectingFaults {
+				w.acceptDataLossBesideLogCopy(n)
+			}
+		})
+	}
+}
+
+// recordAcceptedLogCopy makes the new history of a shard depend on the log copy that the operator's command has named.
+func (c *checker) recordAcceptedLogCopy(previous *cluster.State, acceptance *protocol.DataLossAcceptance) {
+	source := previous.GetShard(acceptance.ShardId).FindMember(acceptance.LogCopyId)
+	if source == nil {
+		return
+	}
+	c.world.countEvent("data loss accepted beside a log copy" + describeIf(source.NodeId == acceptance.NodeId, " on one node"))
+	if p := c.findProcess(source.NodeId, c.state.Nodes[source.NodeId].Incarnation); p != nil && p.disk.findCopy(source.Id) != nil {
+		stored := p.disk.findCopy(source.Id)
+		c.getHistory(acceptance.ShardId).loss.source = &acceptedSource{stored, stored.buildLog(0).last}
+	}
+}
+
+// acceptedSource is a log copy, and its fsynced log when an acceptance of data loss named it.
+type acceptedSource struct {
+	stored *storedCopy
+	log    *logNode
+}
+
+// checkAcceptedSource verifies that the log with which a shard continues reaches the end of its source, unless that has
+// since been replaced by an old disk, or has followed a deposed primary.
+func (c *checker) checkAcceptedSource(source *acceptedSource, log *logNode) {
+	if source == nil || source.log == nil || !slices.ContainsFunc(c.world.nodes, func(n *node) bool { return slices.Contains(n.disk.copies, source.stored) }) ||
+		source.stored.isCorrupt || !source.stored.buildLog(0).last.startsWith(source.log) {
+		return
+	}
+	if log == nil || log.entry.Compare(source.log.entry.Position) < 0 {
+		reportViolation("P1", "accept-data-loss continues without entry %s of log copy %d", source.log.entry.Position, source.stored.id)
+	}
 }
 
 // recordLogStarts remembers the whole log before each proposed log_start, as the reference for the log copies that begin there.
@@ -134,20 +205,20 @@ func (w *world) canContinueLog(shard *protocol.Shard, source *storedCopy) bool {
 		d := w.nodesByID[listed.NodeId].disk
 		stored := d.findCopy(listed.Id)
 		return !listed.IsLogCopy && !listed.IsDamaged && d.nodeID == listed.NodeId && stored != nil && !stored.isCorrupt &&
-			stored.buildLog(0).last.startsWith(source.engine.log) && !w.isReportedAsDamaged(listed)
+			stored.buildLog(0).last.startsWith(source.engine.log) && !w.findCopyStatus(listed).IsDamaged
 	})
 }
 
-// isReportedAsDamaged covers a base copy, which counts as damaged until its node restarts.
-func (w *world) isReportedAsDamaged(listed *protocol.Copy) bool {
-	if p := w.nodesByID[listed.NodeId].running; p != nil {
+// findCopyStatus returns the zero value unless the copy's node runs. A base copy counts as damaged until its node restarts.
+func (w *world) findCopyStatus(listed *protocol.Copy) replication.CopyStatus {
+	if p := w.nodesByID[listed.NodeId].running; p != nil && p.disk.nodeID == listed.NodeId {
 		for _, status := range p.plane.Copies.ListCopies() {
 			if status.Copy == listed.Id {
-				return status.IsDamaged
+				return status
 			}
 		}
 	}
-	return false
+	return replication.CopyStatus{}
 }
 
 // findRecoverySource returns the copy that has the log with which a recovered shard continues: the log copy, if the primary has yet to fetch from it.

@@ -81,19 +81,23 @@ func (s *session) repeatRegistration(current uint64) {
 	})
 }
 
-// hasUnsavedAcceptance reports whether accept-data-loss has made node a sole member under an incarnation that the node stopped
-// before saving. That can happen only before finalize-upgrade, and the operator must then repeat the command.
-func (c *checker) hasUnsavedAcceptance(node protocol.NodeID) bool {
-	if !c.world.options.startsUnfinalized {
-		return false
+// recordUnsavedAcceptance notes that accept-data-loss has verified a sole member under an incarnation that its node has not saved.
+// That may happen only before finalize-upgrade, or on a directory that is known to be old.
+func (c *checker) recordUnsavedAcceptance(id protocol.ShardID) {
+	shard := c.state.GetShard(id)
+	if len(shard.GetInSync()) != 1 {
+		return
 	}
-	for shard := range c.state.IterateShards {
-		if primary := shard.GetPrimary(); len(shard.InSync) == 1 && primary.GetNodeId() == node && shard.HistoryId == shard.PrimaryTerm &&
-			primary.VerifiedIncarnation > c.world.nodesByID[node].disk.getStamp().GetIncarnation() {
-			return true
-		}
-	}
-	return false
+	primary := shard.InSync[0]
+	record := c.state.Nodes[primary.NodeId]
+	c.getHistory(id).loss.isUnsaved = primary.VerifiedIncarnation > c.world.nodesByID[primary.NodeId].disk.getStamp().GetIncarnation() &&
+		(!c.state.HasVersion(cluster.VersionDiskStamps) || record.OldDisk != nil || record.FirstOutdatedIncarnation != 0)
+}
+
+// hasUnsavedAcceptance reports whether the shard is still in the term of such an acceptance. If its node stops before it has
+// saved that incarnation, the directory counts as old, and the operator must repeat the command.
+func (c *checker) hasUnsavedAcceptance(shard *protocol.Shard) bool {
+	return len(shard.InSync) == 1 && shard.HistoryId == shard.PrimaryTerm && c.getHistory(shard.Id).loss.isUnsaved
 }
 
 // checkMarks verifies that no crash, damage or delayed message makes the control plane take a disk for an old one.
@@ -102,7 +106,11 @@ func (c *checker) checkMarks(delta *protocol.StateDelta) {
 		if record.OldDisk.GetFirstIncarnation() != record.Incarnation {
 			continue
 		}
-		if c.world.countEvent("old disk detected"); !c.world.stampHistories[record.Id].hasRegressed && !c.hasUnsavedAcceptance(record.Id) {
+		isExplained := c.world.stampHistories[record.Id].hasRegressed || c.world.hasShard(func(shard *protocol.Shard) bool {
+			return c.hasUnsavedAcceptance(shard) && shard.InSync[0].NodeId == record.Id &&
+				shard.InSync[0].VerifiedIncarnation > c.world.nodesByID[record.Id].disk.getStamp().GetIncarnation()
+		})
+		if c.world.countEvent("old disk detected"); !isExplained {
 			reportViolation("P1", "the copies of node %s are marked, although its disk was never replaced: {%v}", record.Name, record.OldDisk)
 		}
 	}

@@ -65,8 +65,14 @@ func buildDrainRequest(n *node, isDraining bool) *protocol.AdminRequest {
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_DrainNode{DrainNode: drain}}
 }
 
-func buildDataLossRequest(shard protocol.ShardID, n *node) *protocol.AdminRequest {
-	acceptance := &protocol.DataLossAcceptance{ShardId: shard, NodeId: n.disk.nodeID}
+// buildDataLossRequest ranks the copies as the operator's command does, by what their nodes report now.
+func (w *world) buildDataLossRequest(id protocol.ShardID, n *node) *protocol.AdminRequest {
+	shard := w.checker.state.GetShard(id).ResolveHandoff()
+	candidates := w.checker.state.RankDataLossCandidates(shard, func(listed *protocol.Copy) (protocol.Position, bool) {
+		status := w.findCopyStatus(listed)
+		return status.Last, status.IsDamaged
+	})
+	acceptance := cluster.BuildDataLossAcceptance(shard, candidates, n.disk.nodeID)
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}
 }
 
@@ -104,7 +110,7 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 	}
 	for shard := range state.IterateShards {
 		if w.isStranded(shard) {
-			requests = append(requests, buildDataLossRequest(shard.Id, drawElement(w.scheduler, w.nodes...)))
+			requests = append(requests, w.buildDataLossRequest(shard.Id, drawElement(w.scheduler, w.nodes...)))
 		}
 	}
 	return requests
@@ -116,8 +122,8 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 	if shard.IsRestoring {
 		return false
 	}
-	if len(shard.InSync) == 1 && shard.HistoryId == shard.PrimaryTerm && w.checker.state.IsCopyMarked(shard.InSync[0]) {
-		return true // See hasUnsavedAcceptance.
+	if w.checker.hasUnsavedAcceptance(shard) && w.checker.state.IsCopyMarked(shard.InSync[0]) {
+		return true
 	}
 	var (
 		intactMembers      []*protocol.Copy

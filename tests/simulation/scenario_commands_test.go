@@ -57,6 +57,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"drain":             forEachNode((*node).drainNode),
 	"hand-off":          addSettleTime(forEachNode((*node).takeOverPrimary)),
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
+	"start-backup":      addSettleTime(forEachNode(func(n *node) { n.world.startBackup(n) })),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
 	"override-recovery": forEachMachine(func(s *scenario, m *machine) { s.getController(m).running.overrideRecovery() }),
 	"erase-controllers": func(s *scenario) { s.eraseControllers() },
@@ -157,13 +158,7 @@ func (n *node) removeNode() {
 }
 
 func (n *node) acceptDataLoss() {
-	request := buildDataLossRequest(scenarioShardID, n)
-	for _, member := range n.world.checker.state.GetShard(scenarioShardID).GetInSync() {
-		if member.IsLogCopy && n.world.checker.state.IsNodeAlive(member.NodeId) {
-			request.GetAcceptDataLoss().LogCopyId = member.Id
-		}
-	}
-	n.world.submitAdmin(request)
+	n.world.submitAdmin(n.world.buildDataLossRequest(scenarioShardID, n))
 }
 
 func (s *scenario) saveDisk(m *machine) {

@@ -249,6 +249,7 @@ func (p *nodeProcess) finishInstall(copyID protocol.CopyID, installed engineStat
 		p.disk.initialPosition++
 	}
 	p.handleInput(func() { p.plane.Copies.EndInstall(copyID, installed.applied) })
+	p.world.interruptRebuild(p.node)
 }
 
 // GenerateTermID draws nothing from the run's generator.

@@ -78,6 +78,9 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 	case *protocol.Change_RecordStamps:
 		return e.recordStamps(operation.RecordStamps)
 	case *protocol.Change_Admin:
+		if floor := operation.Admin.GetRaiseSnapshotFloor(); floor != nil {
+			return e.raiseSnapshotFloor(floor) // One stored outcome per shard would displace those of the other requests.
+		}
 		return e.applyAdminOnce(operation.Admin)
 	default:
 		return refuseInvalid("change has no known operation")

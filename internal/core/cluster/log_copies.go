@@ -150,7 +150,7 @@ func ReachesLogStart(shard *protocol.Shard, position protocol.Position) bool {
 	return err == nil && position.Compare(partial.Start.Last) >= 0
 }
 
-// FindPromotableCopy returns the copy on node that accept-data-loss continues from, or nil if that starts an empty one.
+// FindPromotableCopy returns the copy on node that accept-data-loss continues from unless it names another, or nil if that starts an empty one.
 func FindPromotableCopy(shard *protocol.Shard, node protocol.NodeID) *protocol.Copy {
 	if index := findIndexByNode(shard.GetBaseCopies(), node); index >= 0 {
 		return shard.BaseCopies[index]

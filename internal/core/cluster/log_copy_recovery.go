@@ -14,8 +14,9 @@ func (c reportedCopy) isLogCopy() bool {
 }
 
 // appendExtendedCopy handles a log copy that is ahead of all intact complete copies. It appends the copy that the highest
-// complete one with the log copy's start would be after a fetch, so that rankCopies can choose that.
-func appendExtendedCopy(copies []reportedCopy) []reportedCopy {
+// complete one with the log copy's start would be after a fetch, so that rankCopies can choose that. It prefers one on another
+// node, so that two disks have the entries.
+func (s *State) appendExtendedCopy(copies []reportedCopy) []reportedCopy {
 	intact := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return stored.IsDamaged })
 	slices.SortStableFunc(intact, func(a, b reportedCopy) int { return b.GetPosition().Compare(a.GetPosition()) })
 	firstComplete := slices.IndexFunc(intact, func(stored reportedCopy) bool { return !stored.isLogCopy() })
@@ -25,8 +26,13 @@ func appendExtendedCopy(copies []reportedCopy) []reportedCopy {
 			continue
 		}
 		start := partial.Start.Last.SeqNo
-		for _, base := range intact {
-			if base.isLogCopy() || base.node.Id == source.node.Id || base.CopyId == source.CopyId || lineage.CountMissingEntries(partial.Start, start, base.lineage) > 0 ||
+		isRemote := func(stored reportedCopy) bool { return stored.node.Id != source.node.Id }
+		bases := slices.DeleteFunc(slices.Clone(intact), func(stored reportedCopy) bool { return !isRemote(stored) })
+		if len(s.Nodes) > 1 { // attachLogCopy needs a second node.
+			bases = append(bases, slices.DeleteFunc(slices.Clone(intact), isRemote)...)
+		}
+		for _, base := range bases {
+			if base.isLogCopy() || base.CopyId == source.CopyId || lineage.CountMissingEntries(partial.Start, start, base.lineage) > 0 ||
 				lineage.CountMissingEntries(base.lineage, base.CommittedSeqNo, source.lineage) > 0 {
 				continue
 			}
@@ -40,15 +46,27 @@ func appendExtendedCopy(copies []reportedCopy) []reportedCopy {
 	return copies
 }
 
-// attachLogCopy makes source a member beside the primary that an operator's command has chosen, and takes the term from that primary.
-// The promotion that follows makes it fetch the entries of source.
-func attachLogCopy(shard *protocol.Shard, source *reportedCopy) {
-	primary, logCopy := shard.GetPrimary(), &protocol.Copy{Id: source.CopyId, NodeId: source.node.Id, IsLogCopy: true}
-	for _, witness := range []*protocol.Copy{primary, logCopy} {
-		witness.VerifiedIncarnation = incarnationBeforeRecovery
-		restrictWitness(witness, source.GetPosition())
+// attachLogCopy follows an operator's command that has given the term to a complete copy which lacks entries of source. The command's
+// trust passes to source, which becomes the only verified member, and the term loses its owner. The ordinary promotion therefore makes
+// the complete copy fetch those entries first. The other members are witnesses for a candidate that reaches sourceEnd, unless that is zero.
+//
+// A node has only one member. So a complete copy on the node of source waits as a recovering candidate, and an empty member holds the term.
+func (e *editor) attachLogCopy(shard *protocol.Shard, source *protocol.Copy, logStart []byte, sourceEnd protocol.Position) {
+	if chosen := shard.GetPrimary(); chosen.NodeId == source.NodeId {
+		shard.Recovering = []*protocol.Copy{{Id: chosen.Id, NodeId: chosen.NodeId}}
 	}
-	empty := slices.DeleteFunc(shard.InSync[1:], func(member *protocol.Copy) bool { return member.NodeId == logCopy.NodeId })
-	shard.InSync = slices.Concat([]*protocol.Copy{primary, logCopy}, empty)[:max(2, shard.MinInSyncCopies)]
-	shard.LogStart, shard.PrimaryIncarnation = source.LogStart, 0
+	others := slices.DeleteFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == source.NodeId })
+	for _, node := range listRecords(e.Nodes) {
+		if len(others) == 0 && node.Id != source.NodeId {
+			others = append(others, e.allocateCopy(node.Id))
+		}
+	}
+	for _, member := range others {
+		member.VerifiedIncarnation = 0
+		restrictWitness(member, sourceEnd)
+	}
+	logCopy := &protocol.Copy{Id: source.Id, NodeId: source.NodeId, IsLogCopy: true, VerifiedIncarnation: e.Nodes[source.NodeId].Incarnation}
+	shard.InSync = slices.Insert(others, 1, logCopy)[:max(2, shard.MinInSyncCopies)]
+	shard.InSync[0].IsFailed = false
+	shard.LogStart, shard.PrimaryCopyId, shard.PrimaryIncarnation = logStart, shard.InSync[0].Id, 0
 }

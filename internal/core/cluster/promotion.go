@@ -44,6 +44,9 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 			return errShorterLog
 		}
 	}
+	if candidateReply.GetPosition().Compare(GetSnapshotFloor(shard)) < 0 {
+		return ErrBelowSnapshotFloor
+	}
 	return nil
 }
 
@@ -136,15 +139,15 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	case e.IsPrimaryAvailable(shard):
 		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, e.FindPrimaryNode(shard).Name)
 	}
-	logCopy, logStart := shard.FindMember(request.LogCopyId), shard.LogStart
-	if request.LogCopyId != 0 && (!logCopy.GetIsLogCopy() || logCopy.IsDamaged || logCopy.NodeId == node.Id || FindPromotableCopy(shard, node.Id) == nil) {
-		return refuseInvalid("node %s cannot continue from log copy %d of shard %d any more; repeat the command", node.Name, request.LogCopyId, shard.Id)
+	if _, _, isCurrent := e.findAcceptedCopies(shard, request); !isCurrent {
+		return refuseInvalid("the copies of shard %d have changed since node %s was chosen; repeat the command", shard.Id, node.Name)
 	}
 	shard = e.editShard(shard)
 	if !e.isReplayBefore(Version2) {
 		shard.LastKeptCopyId = e.lastCopyID
 	}
-	primary := FindPromotableCopy(shard, node.Id)
+	primary, logCopy, _ := e.findAcceptedCopies(shard, request)
+	logStart := shard.LogStart
 	shard.LogStart, shard.BaseCopies = nil, nil
 	if primary == nil {
 		primary = e.allocateCopy(node.Id)
@@ -162,7 +165,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	e.startTerm(shard, primary)
 	e.startHistory(shard)
 	if logCopy != nil {
-		attachLogCopy(shard, &reportedCopy{CopyReport: &protocol.CopyReport{CopyId: logCopy.Id, LogStart: logStart}, node: e.Nodes[logCopy.NodeId]})
+		e.attachLogCopy(shard, logCopy, logStart, protocol.Position{})
 	}
 	if e.HasVersion(VersionDiskStamps) && e.GetRecordedStamp(node.Id).GetIncarnation() < node.Incarnation {
 		e.deferSoleVerification(shard, node.SavedIncarnation)
@@ -174,6 +177,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 func (e *editor) startHistory(shard *protocol.Shard) {
 	if !e.isReplayBefore(Version2) {
 		shard.HistoryId = shard.PrimaryTerm
+		shard.SnapshotTerm, shard.SnapshotSeqNo = 0, 0
 		shard.DiscardCount = 0 // An earlier discard does not cover what this history lacks.
 	}
 }

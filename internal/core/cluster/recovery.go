@@ -129,11 +129,14 @@ func (e *editor) recoverShard(saved, shard *protocol.Shard, copies []reportedCop
 		}
 	}
 	risks = append(risks, e.describeOldDiskRisks(shard, copies)...)
-	intact := rankCopies(shard, appendExtendedCopy(copies))
+	intact := rankCopies(shard, e.appendExtendedCopy(copies))
 	for _, stored := range copies {
 		if risk := cmp.Or(stored.describeRisk(shard, intact), e.describeUnmarkedWrites(saved, stored, intact)); risk != "" {
 			risks = append(risks, risk)
 		}
+	}
+	if risk := describeSnapshotRisk(shard, intact); risk != "" {
+		risks = append(risks, risk)
 	}
 	// An empty copy is the shard's data only if nothing indicates that there was more.
 	if len(intact) > 0 && (intact[0].LastSeqNo > 0 || len(risks) == 0) {
@@ -146,7 +149,7 @@ func (e *editor) recoverShard(saved, shard *protocol.Shard, copies []reportedCop
 		shard.LogStart, shard.BaseCopies = nil, nil
 		if source := intact[0].source; source != nil {
 			e.assignCopies(shard, intact[:1], false)
-			attachLogCopy(shard, source)
+			e.attachLogCopy(shard, &protocol.Copy{Id: source.CopyId, NodeId: source.node.Id}, source.LogStart, source.GetPosition())
 		} else {
 			e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
 		}

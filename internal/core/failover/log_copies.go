@@ -51,6 +51,40 @@ func (p *promoter) canPromoteWithLogCopy(sealable []*protocol.Copy, limit detect
 		})
 }
 
+// listSealTargets omits the log copies until a complete copy has answered that it can continue from them. Before that,
+// their seals could only stop a primary that still works.
+func (p *promoter) listSealTargets(shard *protocol.Shard, current *promotion) []*protocol.Copy {
+	sealable := p.listSealableMembers(shard)
+	if !shard.UsesLogCopies() || slices.ContainsFunc(sealable, func(listed *protocol.Copy) bool {
+		return !listed.IsLogCopy && cluster.ReachesLogStart(shard, current.findReply(listed.Id).GetPosition())
+	}) {
+		return sealable
+	}
+	return slices.DeleteFunc(sealable, (*protocol.Copy).GetIsLogCopy)
+}
+
+// isReplyExpected is false for a recovering candidate, which ignores its seal while it lacks the entry at log_start.
+func isReplyExpected(shard *protocol.Shard, sealed *protocol.Copy) bool {
+	return shard.FindMember(sealed.Id) != nil || shard.FindBaseCopy(sealed.Id) != nil
+}
+
+// excludeUnreachableReplies drops the replies beyond a verified log copy's from complete copies that may not be promoted, such as
+// a primary that is cut off. No candidate can fetch their last entries, and that log copy proves that those are not committed.
+func (p *promoter) excludeUnreachableReplies(shard *protocol.Shard, replies []*protocol.SealReply) []*protocol.SealReply {
+	index := slices.IndexFunc(replies, func(reply *protocol.SealReply) bool {
+		member := shard.FindMember(reply.CopyId)
+		return member.GetIsLogCopy() && p.state.IsCopyVerified(member)
+	})
+	if index < 0 {
+		return replies
+	}
+	logEnd, limit := replies[index].GetPosition(), p.getCandidateLimit(shard)
+	return slices.DeleteFunc(replies, func(reply *protocol.SealReply) bool {
+		sealed := shard.FindSealableCopy(reply.CopyId)
+		return !sealed.IsLogCopy && p.detector.GetNode(sealed.NodeId).Status.Rank >= limit && reply.GetPosition().Compare(logEnd) > 0
+	})
+}
+
 // addFetchSeals makes every candidate that is behind a log copy fetch its entries, unless one can be promoted as it is.
 // A candidate answers again once it has them. The repetition of these seals also repeats a lost request for entries.
 func (p *promoter) addFetchSeals(shard *protocol.Shard, current *promotion, sealsByNode map[protocol.NodeID][]*protocol.Seal) {

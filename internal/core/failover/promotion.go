@@ -135,7 +135,7 @@ func (p *promoter) sendSeals(proposedShards map[protocol.ShardID]bool) {
 			current.isSealed, current.sealTime = true, p.now
 		}
 		current.nextSendTime = p.now + sealRetryInterval
-		for _, member := range p.listSealableMembers(shard) {
+		for _, member := range p.listSealTargets(shard, current) {
 			if !p.state.IsSealReplyCurrent(shard, current.findReply(member.Id)) {
 				seal := &protocol.Seal{ShardId: id, CopyId: member.Id, ConfigVersion: current.configVersion}
 				sealsByNode[member.NodeId] = append(sealsByNode[member.NodeId], seal)
@@ -236,11 +236,11 @@ func (p *promoter) collectReplies(shard *protocol.Shard, current *promotion) (re
 	for _, member := range p.listSealableMembers(shard) {
 		if reply := current.findReply(member.Id); p.state.IsSealReplyCurrent(shard, reply) {
 			replies = append(replies, reply)
-		} else if !p.detector.GetNode(member.NodeId).Status.IsDegraded {
+		} else if !p.detector.GetNode(member.NodeId).Status.IsDegraded && isReplyExpected(shard, member) {
 			isComplete = false
 		}
 	}
-	return replies, isComplete
+	return p.excludeUnreachableReplies(shard, replies), isComplete
 }
 
 // chooseCandidate returns the best promotable member whose node ranks below limit, or nil.

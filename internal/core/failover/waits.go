@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -120,16 +121,21 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	isOutdated := func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
 		return r.state.IsMemberOnOldDisk(shard, member)
 	}
+	reasons := []string{"no primary"}
 	if current := r.promoter.promotions[shard.Id]; current != nil && r.promoter.shouldPromote(shard) {
-		silent := r.listNodeNames(r.promoter.listSealableMembers(shard), func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
-			return current.findReply(member.Id) == nil
+		silent := r.listNodeNames(r.promoter.listSealTargets(shard, current), func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
+			return current.findReply(member.Id) == nil && isReplyExpected(shard, member)
 		})
 		replies, _ := r.promoter.collectReplies(shard, current)
 		if silent != "" || r.promoter.chooseCandidate(shard, replies, detector.RankDown) != nil {
 			return "no primary: a promotion waits for " + cmp.Or(silent, "its Raft entry")
 		}
+		if slices.ContainsFunc(replies, func(reply *protocol.SealReply) bool {
+			return errors.Is(r.state.CheckPromotion(shard, reply.CopyId, replies), cluster.ErrBelowSnapshotFloor)
+		}) {
+			reasons = append(reasons, "the running copies are on old disks, and lack writes that a snapshot has")
+		}
 	}
-	reasons := []string{"no primary"}
 	addReason := func(format string, condition func(*detector.NodeMonitor, *protocol.Copy) bool) {
 		if names := r.listNodeNames(shard.InSync, condition); names != "" {
 			reasons = append(reasons, fmt.Sprintf(format, names))

@@ -65,6 +65,17 @@ func (c *shardCopy) isObsoleteLogCopy() bool {
 		c.manager.state.CountStartedCopies(c.config) >= max(1, int(c.config.GetMinInSyncCopies()))
 }
 
+// acceptSeal ignores the seal of a recovering copy that cannot continue from a log copy yet. Its primary may still work, and would
+// stop at that seal although no other copy can be promoted. The leader repeats the seal.
+func (c *shardCopy) acceptSeal(configVersion uint64) {
+	shard := c.config
+	if shard.UsesLogCopies() && shard.ConfigVersion == configVersion && shard.FindMember(c.id) == nil && shard.FindBaseCopy(c.id) == nil &&
+		!cluster.ReachesLogStart(shard, c.log.getLast()) {
+		return
+	}
+	c.handleSeal(configVersion)
+}
+
 // logFetch is a candidate's progress in fetching the entries of a log copy.
 type logFetch struct {
 	sourceNode protocol.NodeID

@@ -47,9 +47,7 @@ func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (
 			reports[nodeID], _ = h.catalog.GetNodeReport(ctx, nodeID)
 		}
 		err = checkPromotedCopy(state, shard, reports, nodeID, call.GetBool("allow_empty_primary", false))
-		if err == nil {
-			acceptance.LogCopyId, err = chooseLogCopy(state, shard, reports, nodeID)
-		}
+		acceptance = cluster.BuildDataLossAcceptance(shard, rankLiveCopies(state, shard, reports), nodeID)
 	}
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
 }
@@ -62,10 +60,9 @@ func checkPromotedCopy(state *cluster.State, shard *protocol.Shard, reports map[
 	if report == nil {
 		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard; repeat the command", name)
 	}
-	promoted := cluster.FindPromotableCopy(shard, nodeID)
-	hasEntries := slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 })
+	hasEntries := cluster.FindDataLossCandidate(rankLiveCopies(state, shard, reports), nodeID).OwnPosition.SeqNo > 0
 	if allowsEmpty {
-		if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && c.IsDamaged }) {
+		if _, isDamaged := findReportedPosition(report, cluster.FindPromotableCopy(shard, nodeID).GetId()); isDamaged && !hasEntries {
 			return rest.NewArgumentError("the copy on node [%s] is damaged, and the control plane has not recorded that yet; repeat the command", name)
 		}
 		// An import of salvaged documents needs an empty primary. It deletes nothing, so a stale copy would keep deleted documents.
@@ -84,39 +81,18 @@ func checkPromotedCopy(state *cluster.State, shard *protocol.Shard, reports map[
 
 // checkForLaterCopy refuses to promote the copy on nodeID while another live copy would lose fewer writes.
 func checkForLaterCopy(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport, nodeID protocol.NodeID) error {
-	copies := rankLiveCopies(state, shard, reports)
-	if index := slices.IndexFunc(copies, func(c liveCopy) bool { return reports[c.nodeID] == nil }); index >= 0 {
-		return rest.NewArgumentError("node [%s] did not report the position of its copy; repeat the command, or stop that node first", state.Nodes[copies[index].nodeID].Name)
+	for _, listed := range state.ListLiveCopies(shard) {
+		if reports[listed.NodeId] == nil {
+			return rest.NewArgumentError("node [%s] did not report the position of its copy; repeat the command, or stop that node first", state.Nodes[listed.NodeId].Name)
+		}
 	}
-	var position protocol.Position // It is zero for an empty primary.
-	if index := slices.IndexFunc(copies, func(c liveCopy) bool { return c.nodeID == nodeID }); index >= 0 {
-		position = copies[index].position
-	}
-	if len(copies) == 0 || copies[0].position.SeqNo == 0 || position == copies[0].position {
+	candidates := rankLiveCopies(state, shard, reports)
+	position := cluster.FindDataLossCandidate(candidates, nodeID).ReachedPosition // It is zero for an empty primary.
+	if len(candidates) == 0 || candidates[0].ReachedPosition.SeqNo == 0 || position == candidates[0].ReachedPosition {
 		return nil
 	}
 	return rest.NewArgumentError("the copy on node [%s] ends at %s, but that on node [%s] at %s; promote that one, or stop its node first",
-		state.Nodes[nodeID].Name, position, state.Nodes[copies[0].nodeID].Name, copies[0].position)
-}
-
-// chooseLogCopy returns the live log copy with the most entries that the copy on nodeID lacks and can fetch, or zero.
-func chooseLogCopy(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport, nodeID protocol.NodeID) (chosenID protocol.CopyID, err error) {
-	highest, _ := findReportedPosition(reports[nodeID], cluster.FindPromotableCopy(shard, nodeID).GetId())
-	if !cluster.ReachesLogStart(shard, highest) {
-		return 0, nil
-	}
-	for _, member := range shard.InSync {
-		if !member.IsLogCopy || member.IsDamaged || member.NodeId == nodeID || !state.IsNodeAlive(member.NodeId) {
-			continue
-		}
-		if reports[member.NodeId] == nil {
-			return 0, rest.NewArgumentError("node [%s] did not report the position of its log copy; repeat the command, or stop that node first", state.Nodes[member.NodeId].Name)
-		}
-		if position, isDamaged := findReportedPosition(reports[member.NodeId], member.Id); !isDamaged && position.Compare(highest) > 0 {
-			chosenID, highest = member.Id, position
-		}
-	}
-	return chosenID, nil
+		state.Nodes[nodeID].Name, position, state.Nodes[candidates[0].Copy.NodeId].Name, candidates[0].ReachedPosition)
 }
 
 // findReportedPosition returns zero if report, which may be nil, lacks the copy.
@@ -129,22 +105,11 @@ func findReportedPosition(report *service.NodeReport, id protocol.CopyID) (posit
 	return position, false
 }
 
-// liveCopy is a copy that accept-data-loss can promote. Its position is zero if its node has not reported it.
-type liveCopy struct {
-	nodeID   protocol.NodeID
-	position protocol.Position
-}
-
-// rankLiveCopies returns the shard's promotable copies, the one with the highest position first.
-func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport) (copies []liveCopy) {
-	for _, listed := range slices.Concat(shard.GetInSync(), shard.GetRecovering(), shard.GetBaseCopies()) {
-		position, isDamaged := findReportedPosition(reports[listed.NodeId], listed.Id)
-		if state.IsNodeAlive(listed.NodeId) && cluster.FindPromotableCopy(shard, listed.NodeId).GetId() == listed.Id && !isDamaged {
-			copies = append(copies, liveCopy{listed.NodeId, position})
-		}
-	}
-	slices.SortStableFunc(copies, func(a, b liveCopy) int { return b.position.Compare(a.position) })
-	return copies
+// rankLiveCopies gives a copy the position zero if its node has not reported it.
+func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport) []cluster.DataLossCandidate {
+	return state.RankDataLossCandidates(shard, func(listed *protocol.Copy) (protocol.Position, bool) {
+		return findReportedPosition(reports[listed.NodeId], listed.Id)
+	})
 }
 
 func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {

@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 )
@@ -83,5 +85,33 @@ func TestStatusAdvisesOnlyAcceptedCommandsAndCoversEveryShard(t *testing.T) {
 		if commands := regexp.MustCompile("`.*?`").FindAllString(remedy, -1); !slices.Equal(commands, expectedCommands) {
 			t.Errorf("isSilentNodeAlive=%t: the commands are %q, expected %q", isSilentNodeAlive, commands, expectedCommands)
 		}
+	}
+}
+
+// The log copy on n4 ends at 1:20. Of the base copies, that on n2 has the entry at log_start, and that on n3 has lost it.
+func TestCopiesAreComparedByThePositionAfterTheirFetch(t *testing.T) {
+	logStart := lineage.New(protocol.LineageElement{Position: protocol.Position{Term: 1, SeqNo: 1}}, protocol.Position{Term: 1, SeqNo: 10}).EncodeLogStart()
+	shard := &protocol.Shard{
+		Id: 1, PrimaryCopyId: 1, PrimaryTerm: 1, LogStart: logStart, InSync: []*protocol.Copy{{Id: 1, NodeId: 1}, {Id: 4, NodeId: 4, IsLogCopy: true}},
+		BaseCopies: []*protocol.Copy{{Id: 2, NodeId: 2}, {Id: 3, NodeId: 3}, {Id: 6, NodeId: 5}}, Recovering: []*protocol.Copy{{Id: 5, NodeId: 4}, {Id: 7, NodeId: 5}},
+	}
+	nodes, reports := []*protocol.Node{{Id: 1, Name: "n1"}}, map[protocol.NodeID]*service.NodeReport{}
+	for id := range protocol.NodeID(4) {
+		nodes, reports[id+2] = append(nodes, &protocol.Node{Id: id + 2, Name: fmt.Sprint("n", id+2), IsAlive: true}), &service.NodeReport{}
+	}
+	state := cluster.BuildState(&protocol.StateDelta{Version: 1, LastShardId: 1, Nodes: nodes, Shards: []*protocol.Shard{shard}})
+	lastSeqNos := map[protocol.CopyID]uint64{2: 10, 3: 9, 4: 20, 5: 15, 6: 8, 7: 12}
+	for _, listed := range state.ListLiveCopies(shard) {
+		reports[listed.NodeId].Copies = append(reports[listed.NodeId].Copies, service.CopyReport{Copy: listed.Id, LastTerm: 1, LastSeqNo: lastSeqNos[listed.Id]})
+	}
+	for nodeID, expectedCopyID := range map[protocol.NodeID]protocol.CopyID{2: 2, 4: 5, 5: 7} {
+		err := checkPromotedCopy(state, shard, reports, nodeID, false)
+		acceptance := cluster.BuildDataLossAcceptance(shard, rankLiveCopies(state, shard, reports), nodeID)
+		if err != nil || acceptance.CopyId != expectedCopyID || acceptance.LogCopyId != 4 {
+			t.Errorf("node %d: err=%v acceptance={%v}, expected copy_id=%d and log_copy_id=4", nodeID, err, acceptance, expectedCopyID)
+		}
+	}
+	if err := checkPromotedCopy(state, shard, reports, 3, false); err == nil || !strings.Contains(err.Error(), "[n4] at 1:20") {
+		t.Errorf("node 3: err=%v, expected a refusal that names n4 at 1:20", err)
 	}
 }

@@ -100,7 +100,7 @@ func chooseDataLossTarget(view *cluster.Observation, reports map[protocol.NodeID
 	}
 	var candidates []protocol.NodeID
 	if copies := rankLiveCopies(view.State, shard, reports); len(copies) > 0 {
-		candidates = append(candidates, copies[0].nodeID)
+		candidates = append(candidates, copies[0].Copy.NodeId)
 	} else {
 		candidates = slices.DeleteFunc(slices.Sorted(maps.Keys(reports)), func(id protocol.NodeID) bool { return !view.IsNodeAlive(id) || view.Nodes[id].IsDraining })
 	}

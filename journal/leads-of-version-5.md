@@ -1,0 +1,35 @@
+# The leads of cluster version 5
+
+This is a model-run follow-up of [the second reading](second-reading-of-version-5.md), and of the leads without a script in the files `test-of-*.md`.
+The findings on log copies have [their own entry](bug-accept-data-loss-skips-log-copy.md).
+
+## The simulator's exemptions
+
+Both now depend on one fact that the checker records when `accept-data-loss` commits: a sole member was verified under an incarnation that its node had not saved,
+before `finalize-upgrade` or on a directory that was already known to be old. Before, one applied to a whole seed that started unfinalized, and the other to any marked sole member.
+
+## Can the copies prove a write without a commit mark?
+
+No. The candidate rule was to confirm an entry that every member in the copies' saved states has. This schedule breaks it:
+
+1. A, B and C are the members. A asks to add D, and then logs a deletion that reaches B and C, but not D.
+2. The addition commits, and A, B and C crash before they learn of it.
+3. D is promoted without the deletion, which was never acknowledged, and serves the document.
+
+The three directories equal those of a crash right after an acknowledgement. Importing the deletion would repeat [the worst bug of the old salvage](record-merge.md).
+The control plane could show that no term followed, but after `accept-data-loss` it no longer knows the members, so it cannot show that the write was committed.
+The line therefore stays unconfirmed. `TestWriteJustBeforeACrashIsImportedOrNamed` has no wait, and requires that the write is salvaged, and is either imported or rejected with the remedy.
+
+## Other leads
+
+These were judged by reading. None loses data or gives a false answer within the fault model at cluster version 5.
+
+| Lead | Verdict |
+|---|---|
+| A write in flight gets 500 before its `timeout` if all copies restart | Not changed. The answer, an unknown outcome, is true. A definite one needs the request history in each manifest, or a position in each retry and a scan of the log on disk |
+| An unknown mapping parameter, or a `null_value` of the wrong type, is accepted | Not changed. It is a missing check, and has no effect |
+| `_forcemerge` erases a suffix that a node saves meanwhile | That is the promised erasure |
+| `wait_for_active_shards=2` does not count a log copy | It only waits longer |
+| Imports through a primary of 0.4.0, and recoveries at version 4 | They end with `finalize-upgrade` |
+| The image of a removed first controller may lead alone | The nodes' [floor](controller-floor.md) and their check of lost entries cover it |
+| The open items of the tests of the identity, follow-up, request and last fixes | Those that lost data have a `bug-*.md` entry with a fix |
