@@ -75,10 +75,11 @@ func (s *storage) measureDiskUsage() diskspace.Usage {
 	return usage
 }
 
-// sendDiskReports tells the control plane which copies fit on this node.
+// sendDiskReports tells the control plane which copies fit on this node, and how busy its shards are.
 func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
+	meter := loadMeter{getOperationCounts: s.engine.GetOperationCounts}
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
-		report := &protocol.DiskReport{TransientSize: s.engine.GetTransientSize()}
+		report := &protocol.DiskReport{TransientSize: s.engine.GetTransientSize(), Load: meter.buildReport(time.Now(), s.states.GetState(), s.directory.identity.NodeID)}
 		report.CopySizes, report.AvailableSize = s.space.ListIncomingCopies()
 		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {

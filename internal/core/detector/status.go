@@ -327,9 +327,7 @@ func (d *Detector) GetRemainingRebuildDelay(monitor *NodeMonitor) time.Duration 
 	return monitor.lastHealthyTime + d.options.RebuildDelay - d.now
 }
 
-// IsStable is false soon after a change of liveness, and while a node that is down may still return.
+// IsStable is false soon after a change of liveness.
 func (d *Detector) IsStable() bool {
-	return d.now >= d.balancingStartTime && d.now >= d.graceEndTime && !slices.ContainsFunc(d.monitorList, func(monitor *NodeMonitor) bool {
-		return !monitor.Status.IsUp && !monitor.Status.NeedsRebuild && !monitor.Record.IsDraining
-	})
+	return d.now >= d.balancingStartTime && d.now >= d.graceEndTime
 }

@@ -161,7 +161,7 @@ func (l *Leader) awaitsSavedIncarnation(placement *protocol.Placement) bool {
 	})
 }
 
-// allowsBalancing is false during a failover, and while a node that is down may still return.
+// allowsBalancing is false during a failover, and soon after it.
 func (l *Leader) allowsBalancing() bool {
 	return len(l.promoter.promotions) == 0 && l.detector.IsStable()
 }

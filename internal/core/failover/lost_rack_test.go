@@ -94,6 +94,21 @@ func TestPrimariesAreBalancedDuringARackLoss(t *testing.T) {
 	}
 }
 
+func TestPrimariesAreBalancedWhileALostRackMayStillReturn(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = time.Hour
+	h := newHarness(t, options, 3, 3, 48)
+	h.crashNode(h.listRack("rack0")[0])
+	h.runFor(5 * time.Second)
+	h.crashNode(h.nodes[1])
+	h.runFor(time.Second)
+	h.startNode(1, 1)
+	h.runFor(10 * time.Second)
+	if first, second := h.countPrimaries(1), h.countPrimaries(2); first != second {
+		t.Fatalf("the live nodes have %d and %d primaries, expected equal counts", first, second)
+	}
+}
+
 func TestNodesOfAReturningRackGetAnotherRebuildDelay(t *testing.T) {
 	h, lostNodes := startWithLostRack(t, 12, 3)
 	lastCopyID := h.state.BuildSnapshot().LastCopyId

@@ -8,6 +8,32 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+// balancingScope limits balancing while a node that is down may still return. Each scope includes the earlier ones.
+type balancingScope uint8
+
+const (
+	// scopeOverload hands off only the primaries of overloaded nodes.
+	scopeOverload balancingScope = iota
+	// scopePrimaries applies if all such nodes are in lost racks, and those are at least 1/lostRackDivisor of all racks. The
+	// other nodes then have no capacity for an uneven load.
+	scopePrimaries
+	scopeAll
+)
+
+const lostRackDivisor = 3
+
+func (p *Planner) getBalancingScope() balancingScope {
+	scope := scopeAll
+	for _, node := range p.nodeList {
+		if !node.condition.IsUp && !node.condition.NeedsRebuild && !node.record.IsDraining {
+			if scope = scopePrimaries; !p.getLostRacks()[node.record.Rack] || len(p.getLostRacks())*lostRackDivisor < p.rackCount {
+				return scopeOverload
+			}
+		}
+	}
+	return scope
+}
+
 // planBalancing continues the pass over all shards. Only settled shards move copies.
 func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) {
 	if len(p.balanceQueue) == 0 && (p.needsBalancePass || p.isDirectPass) {
@@ -16,6 +42,10 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 			p.balanceQueue = append(p.balanceQueue, shard.Id)
 		}
 	}
+	if len(p.balanceQueue) == 0 {
+		return
+	}
+	scope := p.getBalancingScope()
 	var index *indexLoads
 	var bounds targetBounds
 	var meanPrimaryCount float64
@@ -29,7 +59,9 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 			index, bounds = entry.index, p.findTargetBounds(entry.index)
 			meanPrimaryCount = float64(index.sum.primaryCount) / float64(max(1, p.countAcceptingNodes()))
 		}
-		if p.unsettledShards[shard.Id] || !p.planMove(plan, shard, bounds) {
+		if successor := p.findTrafficHandoffTarget(shard); successor != nil {
+			p.planHandoff(plan, shard, successor)
+		} else if scope >= scopePrimaries && (scope < scopeAll || p.unsettledShards[shard.Id] || !p.planMove(plan, shard, bounds)) {
 			p.planPrimaryMove(plan, shard, meanPrimaryCount)
 		}
 	}
@@ -84,8 +116,8 @@ func (p *Planner) findTargetBounds(index *indexLoads) targetBounds {
 }
 
 // planMove adds a copy that will replace one which shares a rack, or is on a node that is short of space or overloaded.
-// Each move reduces the rack conflicts, or else the highest utilizations above the low limit, or else improves the
-// balance of the counts, so balancing terminates.
+// Each move reduces the rack conflicts, or else the highest utilizations above the low limit, or else the
+// traffic above its low limit, or else improves the balance of the counts, so balancing terminates.
 func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, bounds targetBounds) bool {
 	entry := p.shards[shard.Id]
 	if shard.IsRestoring || entry.primary.outgoingCount >= p.options.MaxRecoveriesPerNode {
@@ -97,10 +129,11 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, bounds targetBound
 		// A move waits for the best target. One to the second best would be followed by another move.
 		target := p.findMoveTarget(shard, source, bounds)
 		if target != nil && target.incomingCount < p.options.MaxRecoveriesPerNode && target.condition.AcceptsPrimaries {
-			entry.moveSource, entry.lastMove = source, moveRecord{source, source.getUtilization(-entry.size), len(p.nodeList), len(p.shards)}
+			entry.moveSource = source
 			p.countNewCopy(shard.Id, target)
 			plan.Placements = append(plan.Placements, &protocol.Placement{
 				ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, AddedNodeIds: []protocol.NodeID{target.record.Id},
+				Departure: p.buildDeparture(entry, source),
 			})
 			return true
 		}
@@ -108,37 +141,25 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, bounds targetBound
 	return false
 }
 
-// moveRecord describes the cluster after a copy has left source.
-type moveRecord struct {
-	source                *nodeEntry
-	sourceUtilization     float64
-	nodeCount, shardCount int
-}
-
-// reversesMove reports whether target is the node that move left, although it has gained no space since, and the
-// numbers of nodes and shards are the same. Growing data alone can make the counts favor such a move.
-func (p *Planner) reversesMove(move moveRecord, target *nodeEntry) bool {
-	return target == move.source && move.nodeCount == len(p.nodeList) && move.shardCount == len(p.shards) &&
-		target.getUtilization(0) > move.sourceUtilization-highLimitMargin
-}
-
 // findMoveTarget returns the best node for the shard's copy on source, or nil if the copy should stay.
 func (p *Planner) findMoveTarget(shard *protocol.Shard, source *nodeEntry, bounds targetBounds) *nodeEntry {
 	entry := p.shards[shard.Id]
 	sourceConflict, sourceCounts := getRackConflict(source, entry.holders), entry.index.getCopyCounts(source)
-	findTarget := func(maxUtilization float64, maxConflict int) *nodeEntry {
-		retainedNodes := slices.DeleteFunc(slices.Clone(entry.holders), func(node *nodeEntry) bool { return node == source })
-		target := p.findTarget(targetQuery{
-			index: entry.index, excluded: entry.holders, retainedNodes: retainedNodes, allowsSharedRack: maxConflict > 0,
-			maxIncomingCount: math.MaxInt, size: entry.size, maxUtilization: maxUtilization,
-		})
-		if target == nil || getRackConflict(target, retainedNodes) > maxConflict {
+	findTarget := func(query targetQuery, maxConflict int) *nodeEntry {
+		query.retainedNodes = slices.DeleteFunc(slices.Clone(entry.holders), func(node *nodeEntry) bool { return node == source })
+		query.index, query.allowsSharedRack, query.maxIncomingCount = entry.index, maxConflict > 0, math.MaxInt
+		query.size, query.traffic = entry.size, entry.traffic.writeRate
+		if query.excluded == nil {
+			query.excluded = p.listMoveExclusions(shard)
+		}
+		target := p.findTarget(query)
+		if target == nil || getRackConflict(target, query.retainedNodes) > maxConflict {
 			return nil
 		}
 		return target
 	}
 	if sourceConflict > 0 && p.rackCount > 1 {
-		if target := findTarget(0, sourceConflict-1); target != nil {
+		if target := findTarget(targetQuery{excluded: entry.holders}, sourceConflict-1); target != nil {
 			return target
 		}
 	}
@@ -146,16 +167,21 @@ func (p *Planner) findMoveTarget(shard *protocol.Shard, source *nodeEntry, bound
 		return nil
 	}
 	if utilization := source.getUtilization(0); utilization > p.limits.high && entry.size > 0 {
-		if target := findTarget(p.limits.low, sourceConflict); target != nil {
-			return target
+		query := targetQuery{maxUtilization: min(utilization, 1) - minUtilizationGain}
+		target := cmp.Or(findTarget(targetQuery{maxUtilization: p.limits.low}, sourceConflict), findTarget(query, sourceConflict))
+		if query.excluded = entry.holders; target == nil && utilization > criticalUtilization {
+			return findTarget(query, sourceConflict)
 		}
-		return findTarget(min(utilization, 1)-minUtilizationGain, sourceConflict)
+		return target
 	}
 	maxUtilization := max(p.limits.low, min(source.getUtilization(-entry.size), p.limits.high-highLimitMargin))
+	if p.shouldShedCopy(entry, source) {
+		return findTarget(targetQuery{maxUtilization: maxUtilization, maxTraffic: p.getMaxTrafficForRelief(source), prefersIdleNode: true}, sourceConflict)
+	}
 	if improvesBalance(sourceCounts, bounds.lowestCounts) ||
 		maxUtilization >= bounds.lowestFullerUtilization && improvesBalance(sourceCounts, bounds.lowestFullerCounts) {
-		target := findTarget(maxUtilization, sourceConflict)
-		if target != nil && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) && !p.reversesMove(entry.lastMove, target) {
+		target := findTarget(targetQuery{maxUtilization: maxUtilization, maxTraffic: p.getMaxTrafficForCounts(source, entry.traffic.writeRate)}, sourceConflict)
+		if target != nil && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) {
 			return target
 		}
 	}
@@ -170,7 +196,9 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	}
 	sourceCounts, targetCounts := entry.index.getPrimaryCounts(entry.primary), entry.index.getPrimaryCounts(p.nodes[target.NodeId])
 	crossesMean := float64(sourceCounts.inIndex) > meanPrimaryCount && float64(targetCounts.inIndex) < meanPrimaryCount
-	shouldMove := improvesBalance(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass)
+	movedTraffic := entry.traffic.getPrimaryTraffic()
+	shouldMove := improvesBalance(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass) &&
+		float64(p.nodes[target.NodeId].traffic+movedTraffic) <= p.getMaxTrafficForCounts(entry.primary, movedTraffic)
 	if p.unsettledShards[shard.Id] {
 		completeShard := shard.OmitLogCopies()
 		copies := p.classifyCopies(completeShard)
@@ -181,9 +209,19 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 		}
 	}
 	if shouldMove {
-		p.CountNewPrimary(shard.Id, target.NodeId)
-		plan.Placements = append(plan.Placements, &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: target.Id})
+		p.planHandoff(plan, shard, target)
 	}
+}
+
+func (p *Planner) planHandoff(plan *Plan, shard *protocol.Shard, successor *protocol.Copy) {
+	p.CountNewPrimary(shard.Id, successor.NodeId)
+	plan.Placements = append(plan.Placements, &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: successor.Id})
+}
+
+func (p *Planner) canSucceedPrimary(shard *protocol.Shard, member *protocol.Copy) bool {
+	node := p.nodes[member.NodeId]
+	isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && p.shards[shard.Id].primary.condition.IsDiskFull
+	return member.Id != shard.PrimaryCopyId && p.state.IsCopyStarted(member) && isEligible && !node.record.IsDraining
 }
 
 // findHandoffTarget returns the started replica whose node leads the fewest shards, or nil. A node in a backoff is the
@@ -192,8 +230,7 @@ func (p *Planner) findHandoffTarget(shard *protocol.Shard) *protocol.Copy {
 	var best *protocol.Copy
 	for _, member := range shard.InSync {
 		node := p.nodes[member.NodeId]
-		isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && p.shards[shard.Id].primary.condition.IsDiskFull
-		if member.Id == shard.PrimaryCopyId || !p.state.IsCopyStarted(member) || !isEligible || node.record.IsDraining {
+		if !p.canSucceedPrimary(shard, member) {
 			continue
 		}
 		if best == nil || cmp.Or(

@@ -7,12 +7,14 @@ import (
 )
 
 // A node's utilization is the fraction of its capacity that its copies take, planned ones included. Up to
-// utilizationLimits.low, only the numbers of copies matter. See journal/placement-by-free-space.md.
+// utilizationLimits.low, only the numbers of copies and their traffic matter. See journal/placement-by-free-space.md.
 const (
 	// The low limit is lowLimitMargin above the cluster's utilization, between minLowLimit and maxLowLimit.
 	lowLimitMargin, minLowLimit, maxLowLimit = 0.05, 0.25, 0.8
 	// The high limit is highLimitMargin above the low one, and at least minHighLimit.
 	highLimitMargin, minHighLimit = 0.1, 0.75
+	// Above criticalUtilization, a copy may return to a node that it has left, if no other has space.
+	criticalUtilization = maxLowLimit + highLimitMargin
 	// minUtilizationGain is how far the target of a move for space must stay below its source.
 	minUtilizationGain = 0.05
 	// A balancing pass starts when a node's used size or capacity has changed by this fraction of the capacity.

@@ -27,8 +27,8 @@ func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool 
 		placement.FailedCopyIds = []protocol.CopyID{fullID}
 		p.reserveReplacementSpace(shard)
 	} else if successor := p.findHandoffTarget(shard); successor != nil {
-		p.CountNewPrimary(shard.Id, successor.NodeId)
-		placement.SuccessorCopyId = successor.Id
+		p.planHandoff(plan, shard, successor)
+		return true
 	} else {
 		return false
 	}

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+var growthSeedCount = flag.Uint64("growth-seeds", 40, "number of random clusters in TestGrowingDataConvergesOnUnequalDisksAndRacks")
+
 var healthyCondition = placement.NodeCondition{IsUp: true, IsHealthy: true, AcceptsPrimaries: true}
 
 // diskModel gives the nodes capacities and the shards sizes, and completes each recovery and handoff in one round.
@@ -20,12 +23,14 @@ type diskModel struct {
 	rackCount  int
 	capacities map[protocol.NodeID]int64
 	shardSizes map[protocol.ShardID]int64
+	// shardLoads, unless nil, goes into every disk report.
+	shardLoads map[protocol.ShardID]*protocol.ShardLoad
 	// moveTargets holds the target of each shard's running move, and departures the nodes that each copy has left.
 	moveTargets map[protocol.ShardID]protocol.NodeID
 	departures  map[copyLocation][]departure
 	// returnCount counts the moves of a copy to a node that it has left. reversalCount counts those of
 	// them before which no node or index was added, and the copy's size has not doubled.
-	moveCount, returnCount, reversalCount int
+	moveCount, returnCount, reversalCount, handoffCount int
 }
 
 type copyLocation struct {
@@ -37,20 +42,16 @@ type departure struct {
 	nodeID                protocol.NodeID
 	copySize              int64
 	nodeCount, indexCount int
-	isReversal            bool
 }
 
 func (m *diskModel) recordMove(shardID protocol.ShardID, sourceID, targetID protocol.NodeID) {
-	current := departure{sourceID, m.shardSizes[shardID], len(m.state.Nodes), len(m.state.Indices), false}
+	current := departure{sourceID, m.shardSizes[shardID], len(m.state.Nodes), len(m.state.Indices)}
 	departures := m.departures[copyLocation{shardID, sourceID}]
 	for _, earlier := range slices.Backward(departures) {
 		if earlier.nodeID == targetID {
 			m.returnCount++
 			if earlier.nodeCount == current.nodeCount && earlier.indexCount == current.indexCount && current.copySize <= 2*earlier.copySize {
 				m.reversalCount++
-				if current.isReversal = true; earlier.isReversal {
-					m.t.Errorf("a copy of shard %d moves back and forth between nodes %d and %d", shardID, sourceID, targetID)
-				}
 			}
 			break
 		}
@@ -93,11 +94,18 @@ func (m *diskModel) buildDiskReports() map[protocol.NodeID]*protocol.DiskReport 
 	reports := map[protocol.NodeID]*protocol.DiskReport{}
 	for id, capacity := range m.capacities {
 		reports[id] = &protocol.DiskReport{AvailableSize: capacity, CopySizes: map[protocol.CopyID]int64{}}
+		if m.shardLoads != nil {
+			reports[id].Load = &protocol.LoadReport{}
+		}
 	}
 	for shard := range m.state.IterateShards {
 		for _, member := range shard.InSync {
 			reports[member.NodeId].CopySizes[member.Id] = m.shardSizes[shard.Id]
 			reports[member.NodeId].AvailableSize -= m.shardSizes[shard.Id]
+		}
+		if load := m.shardLoads[shard.Id]; load != nil {
+			report := reports[shard.GetPrimary().NodeId].Load
+			report.Shards = append(report.Shards, load)
 		}
 	}
 	return reports
@@ -122,6 +130,9 @@ func (m *diskModel) runRound() (hasChanged bool) {
 	for range 2 + 3*len(m.shardSizes)/1000 {
 		steps := m.buildPlan(true).Placements
 		for _, step := range steps {
+			if step.SuccessorCopyId != 0 {
+				m.handoffCount++
+			}
 			for _, id := range step.AddedNodeIds {
 				m.moveCount++
 				m.moveTargets[step.ShardId] = id
@@ -268,7 +279,7 @@ func TestGrowthFrom24To36NodesMovesAThirdOfTheCopies(t *testing.T) {
 
 func TestGrowingDataConvergesOnUnequalDisksAndRacks(t *testing.T) {
 	moveCount, reversalCount, copyCount := 0, 0, 0
-	for seed := range uint64(40) {
+	for seed := range *growthSeedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drawCapacities := func(nodeCount int) (capacities []int64) {
 			for range nodeCount {
@@ -303,9 +314,8 @@ func TestGrowingDataConvergesOnUnequalDisksAndRacks(t *testing.T) {
 		moveCount, reversalCount, copyCount = moveCount+m.moveCount, reversalCount+m.reversalCount, copyCount+3*len(m.shardSizes)
 	}
 	t.Logf("copyCount=%d moveCount=%d reversalCount=%d", copyCount, moveCount, reversalCount)
-	// Growth changes which nodes may take a copy, so a rare move for load undoes an earlier one.
-	if moveCount > copyCount/2 || reversalCount > moveCount/200 {
-		t.Error("expected at most one move for two copies, and at most one reversal in 200 moves")
+	if moveCount > copyCount/2 || reversalCount > 0 {
+		t.Error("expected at most one move for two copies, and no reversal")
 	}
 }
 

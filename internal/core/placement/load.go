@@ -36,6 +36,11 @@ type nodeEntry struct {
 	usedSize, capacity int64
 	// balancedSize and balancedCapacity are their values when a disk report last started a balancing pass.
 	balancedSize, balancedCapacity int64
+	// traffic sums that of the copies that total counts.
+	traffic int64
+	// overloadCount counts the node's latest consecutive load reports above the high limit. isAboveLowTraffic describes the last one.
+	overloadCount     int
+	isAboveLowTraffic bool
 }
 
 func (n *nodeEntry) acceptsCopies() bool {
@@ -99,8 +104,7 @@ type shardEntry struct {
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
 	// and cancels the move.
 	moveSource *nodeEntry
-	// lastMove is the shard's latest balancing move under this leader.
-	lastMove moveRecord
+	traffic    shardTraffic
 	// reservation is recomputed by each repair pass, so a new leader restores it.
 	reservation reservation
 }
@@ -143,6 +147,7 @@ func (e *shardEntry) addContribution(sign int) {
 		if node != e.leavingHolder {
 			e.index.addLoad(node, load{copyCount: int32(sign)})
 			node.usedSize += int64(sign) * e.size
+			node.traffic += int64(sign) * e.traffic.writeRate
 		}
 	}
 	for _, node := range e.receivers {
@@ -161,6 +166,7 @@ func (e *shardEntry) addContribution(sign int) {
 	}
 	if e.primary != nil {
 		e.index.addLoad(e.primary, load{primaryCount: int32(sign)})
+		e.primary.traffic += int64(sign) * e.traffic.getPrimaryTraffic()
 	}
 }
 
@@ -202,7 +208,12 @@ type targetQuery struct {
 	size int64
 	// maxUtilization, unless it is zero, bounds the node's utilization with the copy.
 	maxUtilization float64
-	// avoidsFullNodes waits for a busy node rather than take one that the copy would have to leave again.
+	// traffic is the copy's. maxTraffic, unless it is zero, bounds the node's with it.
+	traffic    int64
+	maxTraffic float64
+	// prefersIdleNode ranks the nodes by their traffic instead of their copies.
+	prefersIdleNode bool
+	// avoidsFullNodes waits for a node with running recoveries rather than take a full or overloaded one, which the copy would have to leave again.
 	avoidsFullNodes bool
 	// avoidsBackoff prefers a node that accepts primaries, for a copy that has to become one.
 	avoidsBackoff bool
@@ -265,23 +276,28 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 	}
 	for _, node := range p.nodeList {
 		// A node's weighted count is at least its count.
-		if leastPenalty == 0 && best != nil && (copyCost{float64(query.index.getLoad(node).copyCount + 1), node.total.copyCount}).compareTo(bestCost) >= 0 {
+		if leastPenalty == 0 && best != nil && !query.prefersIdleNode && (copyCost{float64(query.index.getLoad(node).copyCount + 1), node.total.copyCount}).compareTo(bestCost) >= 0 {
 			continue
 		}
 		utilization := node.getUtilization(query.size)
 		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || query.maxUtilization > 0 && utilization > query.maxUtilization ||
-			slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
+			query.maxTraffic > 0 && float64(node.traffic+query.traffic) > query.maxTraffic || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
 			continue
 		}
 		penalty := 2 * getRackConflict(node, query.retainedNodes)
-		if query.avoidsFullNodes && utilization > p.limits.high || query.avoidsBackoff && !node.condition.AcceptsPrimaries {
+		isOverloaded := query.traffic > 0 && float64(node.traffic+query.traffic) > p.trafficLimits.high && node.overloadCount >= primaryOverloadCount
+		if query.avoidsFullNodes && (utilization > p.limits.high || isOverloaded) || query.avoidsBackoff && !node.condition.AcceptsPrimaries {
 			penalty++
 		}
 		if penalty < leastPenalty {
 			best, leastPenalty = nil, penalty
 		}
 		if penalty == leastPenalty && node.incomingCount < query.maxIncomingCount {
-			if cost := p.getCopyCost(query.index, node, query.size); best == nil || cost.compareTo(bestCost) < 0 {
+			cost := p.getCopyCost(query.index, node, query.size)
+			if query.prefersIdleNode {
+				cost.weightedCount = float64(node.traffic)
+			}
+			if best == nil || cost.compareTo(bestCost) < 0 {
 				best, bestCost = node, cost
 			}
 		}

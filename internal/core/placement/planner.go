@@ -69,6 +69,9 @@ type Planner struct {
 	// lostRacks caches the result of getLostRacks, and is nil after a change of the nodes.
 	lostRacks map[string]bool
 	limits    utilizationLimits
+	// totalTraffic sums that of all shards.
+	totalTraffic  shardTraffic
+	trafficLimits trafficLimits
 	// expectsDiskReports bounds the wait of awaitsDiskReports.
 	expectsDiskReports bool
 
@@ -90,6 +93,7 @@ func NewPlanner(options Options, state *cluster.State) *Planner {
 	}
 	p.UpdateState(state, state.BuildSnapshot())
 	p.updateUtilizationLimits()
+	p.updateTrafficLimits()
 	return p
 }
 
@@ -162,6 +166,7 @@ func (p *Planner) RefreshShard(id protocol.ShardID) {
 	}
 	p.countShard(id, shard)
 	if shard == nil {
+		p.setShardTraffic(entry, shardTraffic{})
 		delete(p.shards, id)
 	}
 	if shard == nil || p.isSettled(shard) {
@@ -208,6 +213,7 @@ func (p *Planner) BuildPlan(isBusy func(protocol.ShardID) bool, allowsBalancing 
 	var plan Plan
 	if p.needsRepairPass || p.needsBalancePass {
 		p.updateUtilizationLimits()
+		p.updateTrafficLimits()
 	}
 	p.planRepairs(&plan, isBusy)
 	if allowsBalancing && len(p.repairQueue)+len(plan.Placements) == 0 {

@@ -201,7 +201,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	entry := p.shards[shard.Id]
 	query := targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
-		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size,
+		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size, traffic: entry.traffic.writeRate,
 		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
 	}
 	query.avoidsFullNodes = size > 0 && !query.ignoresReservations

@@ -14,7 +14,7 @@ func AddGrowthMargin(size int64) int64 {
 	return size + size/growthMarginDivisor
 }
 
-// SetDiskReport updates the free space and the copy sizes of a node that exists in the state.
+// SetDiskReport updates the free space, the copy sizes and the load of a node that exists in the state.
 func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
 	node := p.nodes[id]
 	if node.hasRefusedCopy || node.disk == nil {
@@ -28,6 +28,9 @@ func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport)
 			entry.size = report.GetCopySizes()[shard.PrimaryCopyId]
 			entry.addContribution(1)
 		}
+	}
+	if report.GetLoad() != nil {
+		p.addLoadReport(node, report.Load)
 	}
 	node.capacity = computeCapacity(report)
 	if change := max(node.usedSize-node.balancedSize, node.balancedSize-node.usedSize, node.capacity-node.balancedCapacity,
