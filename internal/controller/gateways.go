@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/access"
@@ -126,6 +128,12 @@ func (s *session) authorizeRequest(request *protocol.AdminRequest) (*protocol.Ad
 		return request, nil
 	case created != nil && created.Restore == nil && grants.AllowsRole(access.RoleWrite, created.Name) && c.options.BuildAutoCreatedIndex != nil:
 		index, err := c.options.BuildAutoCreatedIndex(state, created.Name)
+		// With the role admin, only the aliases exceed the grants. The request may then be an explicit creation.
+		isEqual := func(left, right *protocol.Alias) bool { return proto.Equal(left, right) }
+		if grants.AllowsRole(access.RoleAdmin, created.Name) &&
+			(!proto.Equal(index.GetSettings(), created.Settings) || !slices.EqualFunc(index.GetAliases(), created.Aliases, isEqual)) {
+			err = fmt.Errorf("the aliases of index [%s] exceed the grants %q of the gateway's certificate; send the request to a node", created.Name, grants.FormatTexts())
+		}
 		return &protocol.AdminRequest{RequestId: request.RequestId, PrecedingStateVersion: request.PrecedingStateVersion,
 			Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}, err
 	default:

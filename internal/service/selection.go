@@ -33,7 +33,7 @@ func IsNamePattern(term string) bool {
 	return term == "_all" || strings.Contains(term, "*")
 }
 
-// SelectIndices is SelectByName for the indices that are not being deleted, in name order.
+// SelectIndices is SelectByName for the indices that are not being deleted, in name order. An alias selects its indices.
 func SelectIndices(indices map[string]*protocol.Index, terms []string) (selected []*protocol.Index, missingName string) {
 	for _, index := range indices {
 		if index.Deletion == nil {
@@ -41,7 +41,25 @@ func SelectIndices(indices map[string]*protocol.Index, terms []string) (selected
 		}
 	}
 	slices.SortFunc(selected, func(a, b *protocol.Index) int { return strings.Compare(a.Name, b.Name) })
-	return SelectByName(selected, (*protocol.Index).GetName, terms)
+	var expandedTerms []string
+	for _, term := range terms {
+		expandedTerms = append(expandedTerms, expandAliasTerm(selected, term)...)
+	}
+	return SelectByName(selected, (*protocol.Index).GetName, expandedTerms)
+}
+
+// expandAliasTerm returns terms without aliases that select or exclude the same indices as term.
+func expandAliasTerm(indices []*protocol.Index, term string) (terms []string) {
+	pattern := strings.TrimPrefix(term, "-")
+	for _, index := range indices {
+		if slices.ContainsFunc(index.Aliases, func(alias *protocol.Alias) bool { return access.MatchPattern(pattern, alias.Name) }) {
+			terms = append(terms, strings.TrimSuffix(term, pattern)+index.Name)
+		}
+	}
+	if len(terms) == 0 || IsNamePattern(pattern) {
+		terms = append(terms, term)
+	}
+	return terms
 }
 
 // BuildTask returns the task that makes the nodes upload the shards of a started snapshot.

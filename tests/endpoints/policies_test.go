@@ -9,16 +9,15 @@ import (
 type policyScenario struct {
 	policy register
 	path   string
-	blocks *blockScenario
 }
 
 func newPolicyScenario(roundNumber int) *policyScenario {
 	name := fmt.Sprint("policy-", roundNumber)
-	return &policyScenario{policy: register{name: name}, path: "/_plugins/_sm/policies/" + name, blocks: newBlockScenario(roundNumber)}
+	return &policyScenario{policy: register{name: name}, path: "/_plugins/_sm/policies/" + name}
 }
 
 func (s *policyScenario) listWorkloads() []workload {
-	return append(s.blocks.listWorkloads(), workload{2, 80 * time.Millisecond, []action{s.putPolicy, s.putPolicy, s.getPolicy, s.listPolicies, s.usePolicy, s.usePolicy, s.deletePolicy}})
+	return []workload{{2, 80 * time.Millisecond, []action{s.putPolicy, s.putPolicy, s.getPolicy, s.listPolicies, s.usePolicy, s.usePolicy, s.deletePolicy}}}
 }
 
 func isPresent(state *int64) bool { return *state != 0 }
@@ -64,5 +63,4 @@ func (s *policyScenario) deletePolicy(w *worker) {
 func (s *policyScenario) finishRound(w *worker) {
 	s.deletePolicy(w)
 	s.policy.assertLinearizable(w.t)
-	s.blocks.finishRound(w)
 }

@@ -43,6 +43,7 @@ type shardHistory struct {
 
 // writeRecord is what the checker knows about one write of a client.
 type writeRecord struct {
+	shard protocol.ShardID
 	write *protocol.Write
 	// group has all writes of an atomic group, and is nil for any other write.
 	group []writeRecord
@@ -96,7 +97,7 @@ func (c *checker) recordStart(started *operation) {
 	writes := started.request.Writes
 	started.writes = make([]writeRecord, len(writes))
 	for i := range writes {
-		started.writes[i].write = &writes[i]
+		started.writes[i].write, started.writes[i].shard = &writes[i], started.request.Shard
 		if writes[0].ContinuesGroup() {
 			started.writes[i].group = started.writes
 		}
@@ -131,6 +132,7 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 				entry.Request, entry.Item, entry.Position, outcomeNames[record.outcome])
 		}
 		record.committed = entry.Position
+		c.world.checkFencedCommit(record.shard, record.write, entry)
 		if entry.Operation.HasKey() && !history.hasStateSince(entry.Key, entry.SeqNo, func(state *protocol.Document) bool {
 			_, expected, writes := document.Evaluate(record.write, state, nil)
 			expected.Position, expected.Request, expected.Item = entry.Position, entry.Request, entry.Item
@@ -261,7 +263,8 @@ func isAcknowledgement(outcome protocol.Outcome) bool {
 }
 
 func isRefusal(outcome protocol.Outcome) bool {
-	return outcome == protocol.OutcomeOverloaded || outcome == protocol.OutcomeUnavailable || outcome == protocol.OutcomeIndexDeleted
+	return outcome == protocol.OutcomeOverloaded || outcome == protocol.OutcomeUnavailable || outcome == protocol.OutcomeIndexDeleted ||
+		outcome == protocol.OutcomeBlocked || outcome == protocol.OutcomeAliasChanged
 }
 
 func areDocumentsEqual(a, b *protocol.Document) bool {

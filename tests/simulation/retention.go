@@ -32,6 +32,7 @@ func drawRetention(s *scheduler) time.Duration {
 
 // recordRetention follows a commit that changed the state from previous, no sooner than requestTime.
 func (c *checker) recordRetention(previous *cluster.State, requestTime time.Duration) {
+	c.world.recordBlock()
 	index, old := c.state.Indices[indexName], previous.Indices[indexName]
 	next := retentionPeriod{retention: index.GetRetention(), endTime: math.MaxInt64, indexUUID: index.GetUuid(), resetTime: unknownWriteTime}
 	keepsAges := false

@@ -12,7 +12,7 @@ import (
 var (
 	outcomeNames = [...]string{
 		"unknown", "created", "updated", "deleted", "deleted-absent", "noop", "conflict", "missing", "too-large",
-		"overloaded", "unavailable", "index-deleted", "ok", "cursor-expired", "history-changed",
+		"overloaded", "unavailable", "index-deleted", "ok", "cursor-expired", "history-changed", "superseded", "blocked", "alias-changed", "wrong-mode",
 	}
 	actionNames        = [...]string{"index", "create", "delete", "update", "checksum", "force-merge", "await-expiry"}
 	appendStatusNames  = [...]string{"accepted", "mismatch", "sealed", "stale-term", "not-ready", "damaged", "diverged"}

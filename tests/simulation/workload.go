@@ -42,6 +42,8 @@ type operation struct {
 	epoch int
 	// periodIndex is the last of checker.retentionPeriods when an ActionAwaitExpiry started.
 	periodIndex int
+	// precedingFence was in force at the start. requestedFence is what an ActionAwaitExpiry confirms, if anything.
+	precedingFence, requestedFence fence
 }
 
 // startOperation submits request to a registered process.
@@ -50,6 +52,7 @@ func (w *world) startOperation(p *nodeProcess, request protocol.Request, timeout
 		w.countEvent("operation through a gateway")
 	}
 	started := &operation{number: w.operationCount, request: request, promises: w.checker.getIndexPromises(request.Shard), epoch: w.checker.getEpoch(p, request.Shard)}
+	started.precedingFence = w.getFence(request.Shard)
 	w.checker.recordStart(started)
 	if w.trace != nil {
 		w.writeTrace("operation %d starts on %s: %s", started.number, p.node.name, describeRequest(request.Shard, request.Writes, request.Read))
@@ -70,6 +73,7 @@ func (w *world) completeOperation(completed *operation, request *dataplane.Reque
 	}
 	w.checker.checkResults(completed)
 	w.checker.checkIndexPromises(completed)
+	w.checkFencedResults(completed)
 	if completed.request.Read != nil {
 		w.readCounts[completed.request.ReadResult.Outcome]++
 	}
@@ -118,7 +122,9 @@ func (w *world) startRandomOperation(n *node) {
 			protocol.MarkGroup(request.Writes)
 		}
 	}
-	w.startOperation(p, request, drawElement(w.scheduler, 100*time.Millisecond, time.Second, 3*time.Second))
+	if isFenceStarted := w.applyAliasOrFence(p, index, &request); !isFenceStarted {
+		w.startOperation(p, request, drawElement(w.scheduler, 100*time.Millisecond, time.Second, 3*time.Second))
+	}
 }
 
 func (w *world) drawRead() *protocol.Read {

@@ -18,6 +18,7 @@ import (
 
 // world is one simulated cluster with its clients, operator and checker.
 type world struct {
+	fenceHistory fenceHistory
 	*network
 	options options
 	checker *checker
@@ -165,6 +166,9 @@ func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]in
 		w.runWorkload()
 		if seed%feedSeedInterval == 0 {
 			w.runConsumers()
+		}
+		if seed%fenceSeedInterval == 0 && o.fork == forkNone {
+			w.runFenceChanges()
 		}
 		w.runFaults()
 		w.runFor(w.options.faultPeriod)

@@ -30,7 +30,8 @@ const (
 // IndexResolver is safe for concurrent use.
 type IndexResolver struct {
 	service.Backend
-	creations singleflight.Group
+	creations  singleflight.Group
+	aliasTable atomic.Pointer[aliasTable]
 	// appliedVersions maps a node's id to the last result of its query in versionQueries.
 	appliedVersions sync.Map
 	versionQueries  singleflight.Group

@@ -21,6 +21,9 @@ const SettingAutoCreateIndex = "action.auto_create_index"
 func (c *IndexResolver) CreateIndex(state *cluster.State, name string, overrides Definition, deadline time.Time) error {
 	for ; time.Now().Before(deadline); state = c.GetState() {
 		index, err := buildIndex(state, name, overrides)
+		if err == nil && state.Indices[name] == nil {
+			err = CheckAliases(state, index)
+		}
 		if err != nil {
 			return err
 		}
@@ -39,8 +42,9 @@ func buildIndex(state *cluster.State, name string, overrides Definition) (*proto
 		return nil, err
 	}
 	definition.applyOverrides(overrides)
+	aliases := mergeAliases(name, definition.Aliases, overrides.Aliases)
 	settings, err := definition.Resolve(state)
-	return &protocol.Index{Name: name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Settings: settings}, err
+	return &protocol.Index{Name: name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Settings: settings, Aliases: aliases}, err
 }
 
 // BuildAutoCreatedIndex returns the index that a write to name creates in state, or why it creates none.
@@ -61,14 +65,14 @@ func checkAutoCreation(state *cluster.State, name string) error {
 // EnsureIndex returns the index for a write, and creates it if that is allowed. No error means
 // "outcome unknown", because the write has not been sent.
 func (c *IndexResolver) EnsureIndex(name string, deadline time.Time) (*protocol.Index, error) {
-	if err := ValidateIndexName(name); err != nil {
-		return nil, err
+	if ValidateAliasName(name) != nil {
+		return nil, ValidateIndexName(name)
 	}
 	index, state, err := c.fetchIndex(name, deadline)
 	if index != nil || err != nil {
 		return index, err
 	}
-	if err := checkAutoCreation(state, name); err != nil {
+	if err := cmp.Or(ValidateIndexName(name), checkAutoCreation(state, name)); err != nil {
 		return nil, err
 	}
 	ownedName := strings.Clone(name) // name may refer to a pooled request body.
@@ -78,6 +82,8 @@ func (c *IndexResolver) EnsureIndex(name string, deadline time.Time) (*protocol.
 	}):
 		if index := c.GetState().Indices[name]; index != nil {
 			return index, nil
+		} else if len(c.GetState().ListAliasIndices(name)) > 0 {
+			return nil, ErrAliasChanged
 		}
 		// An index that another request created may already be deleted again.
 		if result.Err != nil && !IsRefusal(result.Err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) && rest.ToError(result.Err).Status < http.StatusInternalServerError {

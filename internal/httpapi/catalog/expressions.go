@@ -18,15 +18,15 @@ var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "ex
 // maxUntimedComparisonCount index names are compared with terms even after the deadline, so that timeout=0s works.
 const maxUntimedComparisonCount = 1_000_000
 
-// AuthorizeExpression is a Route.AuthorizeURL that returns the 403 of ExpandIndices.
-func AuthorizeExpression(call *rest.Call) error {
+// AuthorizeExpression is a Route.AuthorizeURL that returns the 403 of ExpandIndices, unless an alias has an allowed index.
+func (c *IndexResolver) AuthorizeExpression(call *rest.Call) error {
 	terms, err := splitExpression(call.GetVariable("index"))
 	if err != nil {
 		return err
 	}
 	hasPattern := false
 	for _, term := range terms {
-		if isExclusion := hasPattern && strings.HasPrefix(term, "-"); !isExclusion && isForbiddenTerm(call, term) {
+		if isExclusion := hasPattern && strings.HasPrefix(term, "-"); !isExclusion && isForbiddenTerm(call, term) && !c.HasAliasIndex(term, call.IsAllowed) {
 			return call.NewForbiddenError(term)
 		}
 		hasPattern = hasPattern || strings.Contains(term, "*")
@@ -79,12 +79,44 @@ func (c *IndexResolver) ResolveUsableIndices(call *rest.Call) (*cluster.State, [
 }
 
 // ExpandIndices returns the indices, sorted by name, of the call's {index} variable: a
-// comma-separated list of names, patterns and -exclusions. Without the variable, it returns all indices.
+// comma-separated list of names, aliases, patterns and -exclusions. Without the variable, it returns all indices.
 //
-// Authorization depends on the expression alone, so that its result reveals no index name: a grant must
-// cover each name or pattern. On a read route, "all indices" means those that the client may read.
-func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.Index, err error) {
-	expression := call.GetVariable("index")
+// A refusal reveals no index name: a grant must cover each name or pattern, and every index of an alias. A pattern omits
+// the forbidden indices of the aliases that it matches. On a read route, "all indices" means those that the client may read.
+func ExpandIndices(call *rest.Call, state *cluster.State) ([]*protocol.Index, error) {
+	return expandExpression(call, state, call.GetVariable("index"), true)
+}
+
+// ExpandConcreteIndices is ExpandIndices for an expression that may not name an alias, and whose patterns match none.
+func ExpandConcreteIndices(call *rest.Call, state *cluster.State, expression string) ([]*protocol.Index, error) {
+	return expandExpression(call, state, expression, false)
+}
+
+// GetAliasVersion returns the AliasVersion for the reads of the indices that ExpandIndices returns.
+func GetAliasVersion(call *rest.Call, state *cluster.State) uint64 {
+	for term := range strings.SplitSeq(call.GetVariable("index"), ",") {
+		if term != "" && term != "*" && term != "_all" && state.GetOpenIndex(term) == nil && state.HasVersion(cluster.VersionFences) {
+			return state.Version
+		}
+	}
+	return 0
+}
+
+// expandAlias returns the indices of an alias that an expression names.
+func expandAlias(call *rest.Call, alias string, indices []*protocol.Index, isAccepted bool) ([]*protocol.Index, error) {
+	switch {
+	case slices.ContainsFunc(indices, func(index *protocol.Index) bool { return !call.IsAllowed(index.Name) }):
+		return nil, call.NewForbiddenError(alias)
+	case isAccepted:
+		return indices, nil
+	case call.GetBool("ignore_unavailable", false):
+		return nil, nil
+	default:
+		return nil, rest.NewArgumentError("[%s] is an alias, which is not accepted here; name its indices instead", alias)
+	}
+}
+
+func expandExpression(call *rest.Call, state *cluster.State, expression string, acceptsAliases bool) (indices []*protocol.Index, err error) {
 	ignoresMissing, allowsNone := call.GetBool("ignore_unavailable", false), call.GetBool("allow_no_indices", true)
 	expandsPatterns, err := parseExpandWildcards(call)
 	terms, termError := splitExpression(expression)
@@ -103,10 +135,23 @@ func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.I
 		}
 		isPattern, isAllowed := strings.Contains(term, "*"), call.IsAllowed(term)
 		hasPattern = hasPattern || isPattern
-		if hasPattern {
+		isUnknownName := !isPattern && state.GetOpenIndex(term) == nil
+		if hasPattern || isUnknownName {
 			comparisonCount += len(state.Indices)
 		}
+		var aliasIndices []*protocol.Index
+		if isUnknownName {
+			aliasIndices = state.ListAliasIndices(term)
+		}
+		matchesAlias := func(index *protocol.Index) bool {
+			return acceptsAliases && index.Deletion == nil && slices.ContainsFunc(index.Aliases, func(alias *protocol.Alias) bool { return MatchPattern(term, alias.Name) })
+		}
 		switch previousCount := len(indices); {
+		case len(aliasIndices) > 0:
+			if aliasIndices, err = expandAlias(call, term, aliasIndices, acceptsAliases && !isExclusion); err != nil {
+				return nil, err
+			}
+			indices = append(indices, aliasIndices...)
 		case !isAllowed && !isExclusion && isForbiddenTerm(call, term):
 			return nil, call.NewForbiddenError(term)
 		case isAllowed && !isPattern && state.Indices[term] == nil:
@@ -115,12 +160,12 @@ func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.I
 				return nil, NewIndexNotFoundError(term, "")
 			}
 		case isExclusion:
-			indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return MatchPattern(term, index.Name) })
+			indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return MatchPattern(term, index.Name) || matchesAlias(index) })
 		case !isPattern:
 			indices = append(indices, state.Indices[term])
 		default:
 			for name, index := range state.Indices {
-				if expandsPatterns && MatchPattern(term, name) && (isAllowed || call.IsAllowed(name)) {
+				if isMatch := MatchPattern(term, name); expandsPatterns && (isMatch && isAllowed || (isMatch || matchesAlias(index)) && call.IsAllowed(name)) {
 					indices = append(indices, index)
 				}
 			}

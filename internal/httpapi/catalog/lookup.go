@@ -18,14 +18,12 @@ func NewIndexNotFoundError(name, explanation string) *rest.Error {
 
 // GetOpenIndex returns the index in this node's state, or nil if it is missing or being deleted.
 func (c *IndexResolver) GetOpenIndex(name string) *protocol.Index {
-	if index := c.GetState().Indices[name]; index.GetDeletion() == nil {
-		return index
-	}
-	return nil
+	return c.GetState().GetOpenIndex(name)
 }
 
 // fetchIndex returns the index, or nil and a current state that lacks it. This node's state may lag
 // behind the index's creation, so it tries a catalog check, which needs no control plane, and then a refresh.
+// It returns ErrAliasChanged if name is an alias.
 func (c *IndexResolver) fetchIndex(name string, deadline time.Time) (*protocol.Index, *cluster.State, error) {
 	if index := c.GetOpenIndex(name); index != nil {
 		return index, nil, nil
@@ -39,6 +37,9 @@ func (c *IndexResolver) fetchIndex(name string, deadline time.Time) (*protocol.I
 	state, err := c.RefreshAfterDeletion(name, deadline)
 	if err != nil {
 		return nil, nil, err
+	}
+	if len(state.ListAliasIndices(name)) > 0 {
+		return nil, nil, ErrAliasChanged
 	}
 	return state.Indices[name], state, nil
 }

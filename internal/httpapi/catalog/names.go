@@ -18,23 +18,30 @@ func MatchPattern(pattern, name string) bool {
 
 // ValidateIndexName applies OpenSearch's rules, and also refuses control characters.
 func ValidateIndexName(name string) error {
-	var problem string
-	switch {
-	case name == "" || len(name) > maxNameLength:
-		problem = "must have 1 to 255 bytes"
-	case name == "." || name == "..":
-		problem = "must not be '.' or '..'"
-	case strings.ContainsAny(name[:1], "_-+"):
-		problem = "must not start with '_', '-' or '+'"
-	case strings.ContainsAny(name, `\/*?"<>|,#: `) || strings.ContainsFunc(name, unicode.IsControl):
-		problem = `must not contain a space, a control character or any of \/*?"<>|,#:`
-	case strings.ToLower(name) != name:
+	problem := describeInvalidName(name)
+	if problem == "" && strings.ToLower(name) != name {
 		problem = "must be lowercase"
-	default:
+	} else if problem == "" {
 		return nil
 	}
 	return rest.NewError(http.StatusBadRequest, "invalid_index_name_exception", "Invalid index name [%s], %s", name, problem).
 		AddDetail("index", name).AddDetail("index_uuid", "_na_")
+}
+
+// describeInvalidName returns the rule for the names of indices and aliases that name breaks, or "".
+func describeInvalidName(name string) string {
+	switch {
+	case name == "" || len(name) > maxNameLength:
+		return "must have 1 to 255 bytes"
+	case name == "." || name == "..":
+		return "must not be '.' or '..'"
+	case strings.ContainsAny(name[:1], "_-+"):
+		return "must not start with '_', '-' or '+'"
+	case strings.ContainsAny(name, `\/*?"<>|,#: `) || strings.ContainsFunc(name, unicode.IsControl):
+		return `must not contain a space, a control character or any of \/*?"<>|,#:`
+	default:
+		return ""
+	}
 }
 
 // IsValidIndexPattern reports whether pattern is an index name with optional * wildcards.

@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"cmp"
 	"strconv"
 	"sync"
 	"time"
@@ -25,7 +26,10 @@ const (
 // item is one read or write of one document. Its strings may share the request body's memory.
 type item struct {
 	indexName, id, routing string
-	selection              *fieldSelection
+	// aliasName is the name in the request if that is an alias. indexName is then the index that it resolves to.
+	aliasName     string
+	requiresAlias bool
+	selection     *fieldSelection
 	// write is unused by a read, except for its Key.
 	write protocol.Write
 	// actionName is the item's name in a _bulk response.
@@ -57,6 +61,11 @@ type batch struct {
 	keys            []protocol.Key
 	keyBytes        []byte
 	budget          resultBudget
+	// aliasVersion is the lowest of the targets that have one. Every item of the attempt carries it, so that a shard
+	// cannot refuse a write through an alias and apply a later one that names the index.
+	aliasVersion uint64
+	// isAliasOutdated is set if a shard has refused that version.
+	isAliasOutdated bool
 }
 
 type pendingItem struct {
@@ -86,7 +95,7 @@ func clearSlice[Element any](slice []Element) []Element {
 
 func (b *batch) resetRequests() {
 	b.pending, b.requests = b.pending[:0], clearSlice(b.requests)
-	b.targets = clearSlice(b.targets)
+	b.targets, b.aliasVersion, b.isAliasOutdated = clearSlice(b.targets), 0, false
 	clear(b.targetPositions)
 	b.writes, b.reads, b.keys = clearSlice(b.writes), clearSlice(b.reads), clearSlice(b.keys)
 }
@@ -95,6 +104,10 @@ func (b *batch) resetRequests() {
 func (b *batch) addItem(indexName, id, routing string) *item {
 	b.items = append(b.items, item{indexName: indexName, id: id, routing: routing})
 	return &b.items[len(b.items)-1]
+}
+
+func (i *item) getRequestedName() string {
+	return cmp.Or(i.aliasName, i.indexName)
 }
 
 func (i *item) isBulkItem() bool {
@@ -130,7 +143,7 @@ type operation interface {
 	createsIndex(item *item) bool
 	// checkItems follows routeItems. It may fail items and remove them from b.pending, or refuse the whole request.
 	checkItems(indexCatalog *catalog.IndexResolver, b *batch) error
-	// executePending sends b.pending, and sets isDone except on items whose shard was deleted.
+	// executePending sends b.pending, and sets isDone except on items whose shard was deleted or whose alias has changed.
 	executePending(indexCatalog *catalog.IndexResolver, call *rest.Call, b *batch, deadline time.Time) error
 }
 
@@ -138,7 +151,7 @@ type operation interface {
 func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error {
 	defer b.countItems(call)
 	deadline, hasShardResult := call.GetDeadline(), false
-	for attempt := range maxAttemptCount {
+	for attempt, deletionCount := 0, 0; ; attempt++ {
 		h.routeItems(call, b, kind, deadline)
 		if err := kind.checkItems(h.catalog, b); err != nil || len(b.pending) == 0 {
 			return err
@@ -147,6 +160,11 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 		if err != nil && attempt == 0 {
 			return err
 		}
+		if err == nil && b.isAliasOutdated {
+			err = h.catalog.WaitForAliasChange(b.aliasVersion, deadline)
+		} else {
+			deletionCount++
+		}
 		isRetryNeeded := false
 		for _, pending := range b.pending {
 			switch item := &b.items[pending.itemIndex]; {
@@ -154,23 +172,22 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 				hasShardResult = true
 			case err != nil:
 				item.setError(err)
-			case attempt == maxAttemptCount-1:
+			case deletionCount == maxAttemptCount:
 				item.setError(catalog.NewIndexNotFoundError(item.indexName, ""))
 			default:
 				isRetryNeeded = true
 			}
 		}
 		if !isRetryNeeded {
-			break
+			return nil
 		}
 		if !hasShardResult {
 			b.reopenRefusedItems()
 		}
 	}
-	return nil
 }
 
-// reopenRefusedItems lets the index that replaces a deleted one decide about all items of an atomic group.
+// reopenRefusedItems lets the index that replaces a deleted one, or takes over an alias, decide about all items of an atomic group.
 func (b *batch) reopenRefusedItems() {
 	for i := range b.items {
 		if item := &b.items[i]; item.isRefusedByIndex {

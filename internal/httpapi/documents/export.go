@@ -18,7 +18,7 @@ import (
 func (h *handlers) handleExport(call *rest.Call) error {
 	name, shardNumber := call.GetVariable("index"), call.GetCount("shard", 0)
 	pageSize, err := parsePageSize(call)
-	if err := cmp.Or(call.Authorize(name), err); err != nil {
+	if err := cmp.Or(h.catalog.AuthorizeIndexVariable(call), err); err != nil {
 		return err
 	}
 	after, err := base64.RawURLEncoding.DecodeString(call.GetParameter("after"))

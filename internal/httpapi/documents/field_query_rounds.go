@@ -35,7 +35,7 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 	}
 	r := queryRounds{
 		fieldQuery: s.fieldQuery, merger: s.fieldQuery.compiled.NewMerger(hitCount), budget: resultBudget{call: call},
-		template: protocol.Read{Kind: protocol.ReadSearch, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
+		template: protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
 	}
 	result.shardCount = countShards(reads)
 	for roundSize := min(maxQueryRoundReadCount, maxRoundHitCount/max(1, shardHitCount)); len(reads) > 0; checksCatalog = false {

@@ -19,9 +19,19 @@ func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (writeOperati
 	if violation != "" {
 		return writeOperation{}, rest.NewArgumentError("[atomic] is true, but %s; nothing was applied", violation)
 	}
+	var target target
 	for i := range items {
-		if err := cmp.Or(items[i].authorize(call, call.IsAllowed(items[i].indexName)), items[i].err); err != nil {
+		if i == 0 {
+			target = h.newTarget(call, items[0].indexName)
+		}
+		if err := cmp.Or(target.admitItem(call, &items[i]), items[i].err); err != nil {
 			return writeOperation{}, newGroupRefusal(i, err)
+		}
+		if items[i].requiresAlias && !target.isAlias() {
+			h.catalog.TryRefreshState()
+			if target = h.newTarget(call, target.name); !target.isAlias() {
+				return writeOperation{}, newGroupRefusal(i, newAliasRequiredError(target.name))
+			}
 		}
 	}
 	return writeOperation{isGroup: true, requiresValidItems: true}, nil
@@ -31,7 +41,7 @@ func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (writeOperati
 func (o writeOperation) checkGroup(b *batch) error {
 	for i := range b.items {
 		switch failure := b.items[i].err; {
-		case failure == nil || failure.Status == http.StatusNotFound || failure.Type == versionAheadErrorType:
+		case failure == nil || failure.Status == http.StatusNotFound && !b.items[i].isRefusedByIndex || failure.Type == versionAheadErrorType:
 		case failure.Status >= http.StatusInternalServerError || failure.Status == http.StatusTooManyRequests:
 			// The item may be valid, and its retry would be no part of the group.
 			for _, pending := range b.pending {

@@ -24,6 +24,8 @@ const (
 
 // search is a parsed _search or _count request. Its strings may share the request body's memory.
 type search struct {
+	// aliasVersion is that of the reads of the current attempt.
+	aliasVersion uint64
 	// routings and ids are sorted sets of allowed values. nil allows any.
 	routings, ids []string
 	from, size    int

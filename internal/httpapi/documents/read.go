@@ -64,7 +64,7 @@ func (readOperation) executePending(indexCatalog *catalog.IndexResolver, call *r
 			item := &b.items[pending.itemIndex]
 			b.keys, needsSource = append(b.keys, item.write.Key), needsSource || item.selection.needsSource()
 		}
-		b.reads = append(b.reads, protocol.Read{Kind: protocol.ReadKeys, Keys: b.keys[start:end:end], OmitsSource: !needsSource})
+		b.reads = append(b.reads, protocol.Read{Kind: protocol.ReadKeys, Keys: b.keys[start:end:end], OmitsSource: !needsSource, AliasVersion: b.aliasVersion})
 		read := &b.reads[len(b.reads)-1]
 		// The result repeats the keys, so it would be refused too. A larger read might not fit one frame.
 		if size := read.GetSize(); size > protocol.MaxReadResultSize {
@@ -83,6 +83,8 @@ func (readOperation) executePending(indexCatalog *catalog.IndexResolver, call *r
 		for j := range request.Read.Keys {
 			switch item := &b.items[pending[j].itemIndex]; request.ReadResult.Outcome {
 			case protocol.OutcomeIndexDeleted:
+			case protocol.OutcomeAliasChanged:
+				b.isAliasOutdated = true
 			case protocol.OutcomeOK:
 				item.isDone, item.document = true, request.ReadResult.Documents[j]
 				if item.write.Condition != protocol.ConditionNone && item.document.IsLive && item.document.Version != item.write.Version {
@@ -103,6 +105,8 @@ func newReadError(request *protocol.Request, index *protocol.Index) error {
 	switch request.ReadResult.Outcome {
 	case protocol.OutcomeIndexDeleted:
 		return catalog.NewDeletionPendingError(index.Name)
+	case protocol.OutcomeAliasChanged:
+		return catalog.ErrAliasChanged
 	case protocol.OutcomeTooLarge:
 		return errResultTooLarge
 	case protocol.OutcomeOverloaded:

@@ -2,6 +2,7 @@ package documents
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -9,13 +10,17 @@ import (
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
 
 // target is what the items with one index name share in one attempt. The name is resolved once, because a
 // concurrent deletion could otherwise split an atomic group over two indices, or reorder the writes of one key.
 type target struct {
-	name string
+	// name is that of an index or an alias, and indexName that of the index, as far as it is known.
+	name, indexName string
+	// aliasVersion is zero unless name is an alias.
+	aliasVersion uint64
 	// hasRole is set if the client has the route's role on the index.
 	hasRole bool
 	// isUsed, createsIndex and lacksRouting are set if they hold for any authorized item.
@@ -28,9 +33,13 @@ type target struct {
 
 // routeItems authorizes the unfinished items, finds their shards and fills b.pending.
 func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadline time.Time) {
-	b.resetRequests()
-	b.collectTargets(call, kind)
-	h.resolveTargets(b.targets, deadline)
+	for range maxAttemptCount {
+		b.resetRequests()
+		h.collectTargets(call, b, kind)
+		if isAliasChanged := h.resolveTargets(b.targets, deadline); !isAliasChanged {
+			break
+		}
+	}
 	for itemIndex := range b.items {
 		item := &b.items[itemIndex]
 		if item.isDone {
@@ -53,18 +62,18 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 }
 
 // collectTargets fills b.targets, and fails the forbidden items.
-func (b *batch) collectTargets(call *rest.Call, kind operation) {
+func (h *handlers) collectTargets(call *rest.Call, b *batch, kind operation) {
 	position := 0
 	for i := range b.items {
 		item := &b.items[i]
 		if item.isDone {
 			continue
 		}
-		if len(b.targets) == 0 || b.targets[position].name != item.indexName {
-			position = b.ensureTarget(call, item.indexName)
+		if name := item.getRequestedName(); len(b.targets) == 0 || b.targets[position].name != name {
+			position = h.ensureTarget(call, b, name)
 		}
 		target := &b.targets[position]
-		if err := item.authorize(call, target.hasRole); err != nil {
+		if err := target.admitItem(call, item); err != nil {
 			item.setError(err)
 			continue
 		}
@@ -75,7 +84,7 @@ func (b *batch) collectTargets(call *rest.Call, kind operation) {
 }
 
 // ensureTarget keeps the first target out of the map, which most requests therefore never touch.
-func (b *batch) ensureTarget(call *rest.Call, name string) (position int) {
+func (h *handlers) ensureTarget(call *rest.Call, b *batch, name string) (position int) {
 	position, isKnown := b.targetPositions[name]
 	if isKnown || len(b.targets) > 0 && b.targets[0].name == name {
 		return position
@@ -83,14 +92,49 @@ func (b *batch) ensureTarget(call *rest.Call, name string) (position int) {
 	if len(b.targets) > 0 {
 		b.targetPositions[name] = len(b.targets)
 	}
-	b.targets = append(b.targets, target{name: name, hasRole: call.IsAllowed(name)})
+	b.targets = append(b.targets, h.newTarget(call, name))
+	b.aliasVersion = cmp.Or(b.aliasVersion, b.targets[len(b.targets)-1].aliasVersion) // A process's state only advances.
 	return len(b.targets) - 1
 }
 
+// newTarget resolves name in this process's state. An alias is resolved before authorization, because grants apply to its index.
+func (h *handlers) newTarget(call *rest.Call, name string) target {
+	t := target{name: name, indexName: name, index: h.catalog.GetOpenIndex(name)}
+	if t.index == nil {
+		if t.index, t.aliasVersion, t.err = h.catalog.ResolveAlias(call, name, call.Route.Role == rest.RoleWrite); t.index != nil {
+			t.indexName = t.index.Name
+		}
+	}
+	t.hasRole = call.IsAllowed(t.indexName)
+	return t
+}
+
+func (t *target) isAlias() bool {
+	return t.aliasVersion != 0
+}
+
+// admitItem gives item the target's index name, and authorizes it. A refusal does not reveal the index of an alias.
+func (t *target) admitItem(call *rest.Call, item *item) *rest.Error {
+	if item.indexName, item.aliasName = t.indexName, ""; t.isAlias() {
+		item.aliasName = t.name
+	}
+	if t.err != nil {
+		return nil // ResolveAlias has authorized its error.
+	}
+	err := item.authorize(call, t.hasRole)
+	if err != nil {
+		item.indexName = t.name
+	}
+	return err
+}
+
 // authorizeWriteURL refuses a client that may neither write nor create the document. item.authorize decides the rest.
-func authorizeWriteURL(call *rest.Call) error {
+func (h *handlers) authorizeWriteURL(call *rest.Call) error {
 	name, id := call.GetVariable("index"), call.GetVariable("id")
-	if call.IsAllowed(name) || call.Principal.IsCreationAllowed(name, id, false) {
+	isAllowed := func(indexName string) bool {
+		return call.IsAllowed(indexName) || call.Principal.IsCreationAllowed(indexName, id, false)
+	}
+	if isAllowed(name) || h.catalog.HasAliasIndex(name, isAllowed) {
 		return nil
 	}
 	if call.GetParameter("version_type") == "force" {
@@ -114,43 +158,53 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 		call.DescribeChange("first_forced_document", i.indexName+"/"+i.id)
 	}
 	if i.write.Condition == protocol.ConditionForce && call.Principal != nil && !call.Principal.IsAllowed(rest.RoleAdmin, i.indexName) {
-		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.indexName)
+		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.getRequestedName())
 	}
 	isExternallyVersioned := i.write.Action == protocol.ActionIndex && i.write.Condition.IsExternal() && i.write.Origin == ""
 	if hasRole || call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
 		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned && !i.write.IsFirstVersion()) {
 		return nil
 	}
-	return call.NewForbiddenError(i.indexName)
+	return call.NewForbiddenError(i.getRequestedName())
 }
 
-func (h *handlers) resolveTargets(targets []target, deadline time.Time) {
+// resolveTargets completes newTarget with the control plane, and reports whether a target must be resolved again.
+func (h *handlers) resolveTargets(targets []target, deadline time.Time) (isAliasChanged bool) {
 	var confirmIndices func() error
 	for i := range targets {
 		target := &targets[i]
-		if !target.isUsed {
+		if !target.isUsed || target.err != nil {
 			continue
 		}
-		target.index = h.catalog.GetOpenIndex(target.name)
 		if target.lacksRouting && target.index.GetSettings().GetIsRoutingRequired() {
 			// No shard will see such an item, so none would reveal that another index has taken the name.
 			if confirmIndices == nil {
 				confirmIndices = sync.OnceValue(func() error { return h.catalog.ConfirmIndices(deadline) })
 			}
 			target.routingCheckError = confirmIndices()
-			target.index = h.catalog.GetOpenIndex(target.name)
+			target.index = h.catalog.GetOpenIndex(target.indexName)
 		}
-		if target.index == nil && target.createsIndex {
+		if target.isAlias() && (target.index == nil || target.index.IsAliasOutdated(target.aliasVersion)) {
+			target.err = catalog.ErrAliasChanged
+		} else if target.index == nil && target.createsIndex {
 			target.index, target.err = h.catalog.EnsureIndex(target.name, deadline)
 		} else if target.index == nil {
 			target.index, target.err = h.catalog.FindIndex(target.name, deadline)
 		}
+		isAliasChanged = isAliasChanged || errors.Is(target.err, catalog.ErrAliasChanged)
 	}
+	return isAliasChanged
+}
+
+func newAliasRequiredError(name string) *rest.Error {
+	return catalog.NewIndexNotFoundError(name, " and [require_alias] is set, but that name is no alias")
 }
 
 // checkItem returns why an item of the resolved target cannot be sent.
 func (t *target) checkItem(item *item) error {
 	switch {
+	case t.err == nil && item.requiresAlias && !t.isAlias():
+		return newAliasRequiredError(t.name)
 	case t.err != nil || item.routing != "" || !t.index.Settings.IsRoutingRequired:
 		return t.err
 	case t.routingCheckError != nil:

@@ -3,6 +3,7 @@ package documents
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -20,7 +21,11 @@ func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, erro
 	}
 	for isListConfirmed := false; ; isListConfirmed = true {
 		result, err := h.searchIndices(call, s, isListConfirmed)
-		if !errors.Is(err, errIndicesChanged) {
+		if errors.Is(err, catalog.ErrAliasChanged) {
+			if err := h.catalog.WaitForAliasChange(s.aliasVersion, call.GetDeadline()); err != nil {
+				return searchResult{}, err
+			}
+		} else if !errors.Is(err, errIndicesChanged) {
 			return result, err
 		}
 		if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
@@ -54,15 +59,33 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 		return searchResult{}, err
 	}
 	// A successful read proves that its index has not been replaced under the same name.
-	needsCheck := !isListConfirmed && (catalog.AllowsMissingIndices(call) || countIndices(reads) < len(indices))
+	// It proves nothing about a new index that has got the same alias from a template.
+	s.aliasVersion = catalog.GetAliasVersion(call, state)
+	needsCheck := !isListConfirmed && (s.aliasVersion != 0 || catalog.AllowsMissingIndices(call) || countIndices(reads) < len(indices))
 	result, err := h.executeReads(call, s, reads, needsCheck)
 	if confirmed := h.catalog.GetState(); err == nil && needsCheck && confirmed.GetLastShardID() != state.GetLastShardID() {
 		if current, expansionError := catalog.ExpandIndices(call, confirmed); expansionError != nil || !slices.Equal(current, indices) {
 			err = errIndicesChanged
 		}
 	}
+	if _, startsScroll := call.LookupParameter("scroll"); startsScroll && err == nil && s.aliasVersion != 0 {
+		replaceExpression(call, indices)
+	}
 	result.indices = indices
 	return result, err
+}
+
+// replaceExpression names the open ones of indices in the call, so that a change of an alias cannot move a scroll to other indices.
+func replaceExpression(call *rest.Call, indices []*protocol.Index) {
+	var names []string
+	for _, index := range indices {
+		if index.Deletion == nil {
+			names = append(names, index.Name)
+		}
+	}
+	if len(names) > 0 {
+		call.RestoreRequest(strings.Join(names, ","), nil, call.Body)
+	}
 }
 
 // authorizeExpansion refuses a search of all indices if a gateway's certificate has excluded one that the user may read.

@@ -32,7 +32,7 @@ func (h *handlers) executeRounds(call *rest.Call, s *search, reads []shardRead, 
 	if s.isSorted && s.size > 0 && (!isSingleRead || s.routings == nil) {
 		hitCount++ // The next hit shows whether the last one's sort values need tie-breakers.
 	}
-	template := protocol.Read{Kind: protocol.ReadSearch, IDs: s.ids, Limit: uint32(hitCount), IsDescending: s.isDescending, OmitsSource: !needsSource}
+	template := protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, IDs: s.ids, Limit: uint32(hitCount), IsDescending: s.isDescending, OmitsSource: !needsSource}
 	if s.setBound(&template); s.after.hasTieBreakers() && hitCount > 0 {
 		template.Limit++
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
@@ -130,9 +129,7 @@ func prepareWrite(call *rest.Call, item *item, options *writeOptions, body []byt
 			item.setError(rest.NewError(http.StatusBadRequest, "mapper_parsing_exception", "failed to parse the document: %v", err))
 		}
 	}
-	if options.requiresAlias && write.Action != protocol.ActionDelete {
-		item.setError(catalog.NewIndexNotFoundError(item.indexName, " and [require_alias] is set, but syncset has no aliases"))
-	}
+	item.requiresAlias = options.requiresAlias && write.Action != protocol.ActionDelete
 	return nil
 }
 

@@ -13,7 +13,7 @@ type blockResult struct {
 }
 
 func (h *handlers) handleAddBlock(call *rest.Call) error {
-	if err := catalog.AuthorizeExpression(call); err != nil {
+	if err := h.catalog.AuthorizeExpression(call); err != nil {
 		return err
 	}
 	if block := call.GetVariable("block"); block != "write" {

@@ -20,7 +20,7 @@ func (h *handlers) handleDelete(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	indices, err := catalog.ExpandIndices(call, state)
+	indices, err := catalog.ExpandConcreteIndices(call, state, expression)
 	if err != nil {
 		return err
 	}

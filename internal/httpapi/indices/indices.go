@@ -29,12 +29,16 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
+	if err := catalog.AuthorizeAliases(call, state, &protocol.Index{Name: name, Aliases: definition.Aliases}); err != nil && state.Indices[name] == nil {
+		return err
+	}
 	err = h.catalog.CreateIndex(state, name, definition, call.GetDeadline())
 	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
 		return rest.ToError(err).AddDetail("index", name).AddDetail("index_uuid", h.catalog.GetState().Indices[name].GetUuid())
 	} else if err != nil {
 		return err
 	}
+	isAcknowledged := h.catalog.FenceAliases(append(catalog.ListAliasNames(h.catalog.GetOpenIndex(name).GetAliases()), name), call.GetDeadline())
 	_, areShardsActive := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
 		index := state.Indices[name]
 		if index == nil || requestedCount == 0 {
@@ -52,7 +56,7 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 		Acknowledged       bool   `json:"acknowledged"`
 		ShardsAcknowledged bool   `json:"shards_acknowledged"`
 		Index              string `json:"index"`
-	}{true, areShardsActive && h.catalog.GetOpenIndex(name) != nil, name})
+	}{isAcknowledged, isAcknowledged && areShardsActive && h.catalog.GetOpenIndex(name) != nil, name})
 }
 
 // expandCurrentIndices expands the call's index expression in the control plane's current state.
@@ -120,7 +124,7 @@ func (h *handlers) handleRefresh(call *rest.Call) error {
 
 // indexDescription is one index in the response of a get, _mapping or _settings request.
 type indexDescription struct {
-	Aliases  json.RawMessage `json:"aliases,omitempty"`
+	Aliases  any             `json:"aliases,omitempty"`
 	Mappings json.RawMessage `json:"mappings,omitempty"`
 	Settings map[string]any  `json:"settings,omitempty"`
 	// Defaults is always empty, because Settings has every setting that has an effect.
@@ -166,6 +170,9 @@ func reserveDescriptions(call *rest.Call, indices []*protocol.Index) error {
 			textSize += len(name) + len(value)
 			dotCount += strings.Count(name, ".")
 		}
+		for _, alias := range index.Aliases {
+			size += aliasResponseSize + copyCount*len(alias.Name)
+		}
 		size += copyCount*textSize + nestedObjectSize*min(dotCount, maxNestedObjectCount)
 	}
 	return call.ReserveEstimatedMemory(size)
@@ -173,7 +180,7 @@ func reserveDescriptions(call *rest.Call, indices []*protocol.Index) error {
 
 func describeIndex(call *rest.Call, state *cluster.State, index *protocol.Index) indexDescription {
 	return indexDescription{
-		Aliases: json.RawMessage("{}"), Mappings: describeMappings(call, state, index).Mappings, Settings: describeSettings(call, state, index).Settings,
+		Aliases: catalog.FormatAliases(index.Aliases), Mappings: describeMappings(call, state, index).Mappings, Settings: describeSettings(call, state, index).Settings,
 	}
 }
 

@@ -1,6 +1,7 @@
 package indices
 
 import (
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -18,7 +19,7 @@ func (h *handlers) handleGetMetadata(call *rest.Call) error {
 	descriptions := map[string]any{}
 	for _, index := range indices {
 		descriptions[index.Name] = map[string]any{
-			"routing_num_shards": index.Settings.RoutingShardCount, "state": "open", "aliases": []string{},
+			"routing_num_shards": index.Settings.RoutingShardCount, "state": "open", "aliases": catalog.ListAliasNames(index.Aliases),
 			"settings": describeSettings(call, state, index).Settings, "mappings": map[string]any{"_doc": describeMappings(call, state, index).Mappings},
 		}
 	}

@@ -25,7 +25,7 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		display  = []string{"local", "flat_settings", "include_defaults"}
 		describe = slices.Concat(change, display)
 	)
-	return []rest.Route{
+	return append([]rest.Route{
 		{Name: "indices.create", Methods: put, Paths: []string{"/{index}"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
 			Parameters: slices.Concat(timeouts, []string{"wait_for_active_shards"}), MaxBodySize: rest.MaxQueryBodySize, AuthorizeURL: rest.AuthorizeIndexVariable, Handle: h.handleCreate},
 		{Name: "indices.delete", Methods: remove, Paths: []string{"/{index}"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
@@ -35,11 +35,11 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		{Name: "indices.get_mapping", Methods: get, Paths: []string{"/_mapping", "/{index}/_mapping"}, Role: rest.RoleRead, AuthorizesIndices: true,
 			Parameters: describe, Handle: h.newDescriptionHandler(describeMappings)},
 		{Name: "indices.put_mapping", Methods: []string{http.MethodPut, http.MethodPost}, Paths: []string{"/{index}/_mapping"}, Role: rest.RoleAdmin,
-			AuthorizesIndices: true, Parameters: change, MaxBodySize: rest.MaxQueryBodySize, AuthorizeURL: catalog.AuthorizeExpression, Handle: h.handlePutMapping},
+			AuthorizesIndices: true, Parameters: change, MaxBodySize: rest.MaxQueryBodySize, AuthorizeURL: h.catalog.AuthorizeExpression, Handle: h.handlePutMapping},
 		{Name: "indices.get_settings", Methods: get, Paths: []string{"/_settings", "/_settings/{name}", "/{index}/_settings", "/{index}/_settings/{name}"},
 			Role: rest.RoleRead, AuthorizesIndices: true, Parameters: describe, Handle: h.newDescriptionHandler(describeSettings)},
 		{Name: "indices.put_settings", Methods: put, Paths: []string{"/_settings", "/{index}/_settings"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
-			Parameters: slices.Concat(change, []string{"preserve_existing", "flat_settings"}), MaxBodySize: rest.MaxQueryBodySize, AuthorizeURL: catalog.AuthorizeExpression, Handle: h.handlePutSettings},
+			Parameters: slices.Concat(change, []string{"preserve_existing", "flat_settings"}), MaxBodySize: rest.MaxQueryBodySize, AuthorizeURL: h.catalog.AuthorizeExpression, Handle: h.handlePutSettings},
 		{Name: "indices.add_block", Methods: put, Paths: []string{"/{index}/_block/{block}"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
 			Parameters: change, Handle: h.handleAddBlock},
 		{Name: "indices.refresh", Methods: []string{http.MethodGet, http.MethodPost}, Paths: []string{"/_refresh", "/{index}/_refresh"},
@@ -58,5 +58,5 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 			Parameters: slices.Concat(timeouts, display), Handle: h.handleGetClusterSettings},
 		{Name: "cluster.put_settings", Methods: put, Paths: []string{"/_cluster/settings"}, Role: rest.RoleAdmin,
 			Parameters: slices.Concat(timeouts, []string{"flat_settings"}), MaxBodySize: rest.MaxQueryBodySize, Handle: h.handlePutClusterSettings},
-	}
+	}, h.newAliasRoutes(timeouts)...)
 }

@@ -133,7 +133,11 @@ func describeTemplate(call *rest.Call, template *protocol.Template) map[string]a
 	}
 	description["index_patterns"] = template.IndexPatterns
 	if definition, err := catalog.ParseDefinition(body.Get("template")); err == nil && description["template"] != nil {
-		description["template"] = indexDescription{Mappings: definition.Mappings, Settings: formatSettings(call, definition.Settings)}
+		formatted := indexDescription{Mappings: definition.Mappings, Settings: formatSettings(call, definition.Settings)}
+		if len(definition.Aliases) > 0 {
+			formatted.Aliases = catalog.FormatAliases(definition.Aliases)
+		}
+		description["template"] = formatted
 	}
 	return description
 }

@@ -1,0 +1,250 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+)
+
+// An alias change has two steps, like a deletion. The first raises the alias_version of every index that had or gets
+// the alias, and lists it among the unfenced_aliases of those that had it. The second clears that list, once the index's
+// primaries have applied the first. A request is acknowledged only while none of its aliases is unfenced anywhere.
+
+// MaxAliasCount is the largest number of pairs of an index and an alias.
+const MaxAliasCount = 20_000
+
+// AliasProblem is the rule that an AliasError reports.
+type AliasProblem uint8
+
+// The rules of CheckAliases.
+const (
+	AliasHasIndexName AliasProblem = iota
+	IndexHasAliasName
+	AliasHasTwoWriteIndices
+	AliasCountExceeded
+)
+
+// AliasError is a refusal of CheckAliases.
+type AliasError struct {
+	Problem AliasProblem
+	Reason  string
+}
+
+// Error implements error.
+func (e *AliasError) Error() string {
+	return e.Reason
+}
+
+// GetOpenIndex returns the index with this name, or nil if it is missing or being deleted.
+func (s *State) GetOpenIndex(name string) *protocol.Index {
+	if index := s.Indices[name]; index.GetDeletion() == nil {
+		return index
+	}
+	return nil
+}
+
+// ListAliasIndices returns the open indices that have the alias, in name order. It scans all indices.
+func (s *State) ListAliasIndices(alias string) (indices []*protocol.Index) {
+	for _, index := range s.Indices {
+		if index.Deletion == nil && index.FindAlias(alias) != nil {
+			indices = append(indices, index)
+		}
+	}
+	slices.SortFunc(indices, func(left, right *protocol.Index) int { return strings.Compare(left.Name, right.Name) })
+	return indices
+}
+
+// GroupIndicesByAlias returns the result of ListAliasIndices for every alias.
+func (s *State) GroupIndicesByAlias() map[string][]*protocol.Index {
+	return groupByAlias(s.Indices)
+}
+
+func groupByAlias(indices map[string]*protocol.Index) map[string][]*protocol.Index {
+	groups := map[string][]*protocol.Index{}
+	for _, index := range listRecords(indices) {
+		for i := 0; i < len(index.Aliases) && index.Deletion == nil; i++ {
+			groups[index.Aliases[i].Name] = append(groups[index.Aliases[i].Name], index)
+		}
+	}
+	return groups
+}
+
+// FindWriteIndex returns the one of an alias's indices that takes its writes, or nil.
+func FindWriteIndex(alias string, indices []*protocol.Index) *protocol.Index {
+	for _, index := range indices {
+		if record := index.FindAlias(alias); record.GetIsWriteIndex() || record.IsWriteIndex == nil && len(indices) == 1 {
+			return index
+		}
+	}
+	return nil
+}
+
+// CheckAliases returns an *AliasError if the state would be invalid with replacements, which are new indices or the next
+// records of existing ones.
+func (s *State) CheckAliases(replacements []*protocol.Index) error {
+	next := &State{Indices: make(map[string]*protocol.Index, len(s.Indices))}
+	maps.Copy(next.Indices, s.Indices)
+	for _, index := range replacements {
+		next.Indices[index.Name] = index
+	}
+	groups, aliasCount := next.GroupIndicesByAlias(), 0
+	for _, alias := range slices.Sorted(maps.Keys(groups)) {
+		var writeIndexNames []string
+		for _, index := range groups[alias] {
+			if aliasCount++; index.FindAlias(alias).GetIsWriteIndex() {
+				writeIndexNames = append(writeIndexNames, index.Name)
+			}
+		}
+		switch {
+		case next.GetOpenIndex(alias) != nil && s.GetOpenIndex(alias) == nil:
+			return &AliasError{IndexHasAliasName, fmt.Sprintf("Invalid index name [%s], an alias has that name", alias)}
+		case next.GetOpenIndex(alias) != nil:
+			return &AliasError{AliasHasIndexName, fmt.Sprintf("Invalid alias name [%s], an index has that name", alias)}
+		case len(writeIndexNames) > 1:
+			return &AliasError{AliasHasTwoWriteIndices, fmt.Sprintf("alias [%s] would have the write indices %s, expected at most one", alias, writeIndexNames)}
+		case aliasCount > MaxAliasCount:
+			return &AliasError{AliasCountExceeded, fmt.Sprintf("the indices would have more than %d aliases in total", MaxAliasCount)}
+		}
+	}
+	return nil
+}
+
+// AliasScope is what an alias change affects.
+type AliasScope struct {
+	// Aliases are those that some index gains, loses or redefines, in order.
+	Aliases []string
+	// Indices are the open ones that have one of those aliases before the change, in name order.
+	Indices []*protocol.Index
+}
+
+// GetAliasScope returns the scope of replacements, which are as in CheckAliases.
+func (s *State) GetAliasScope(replacements []*protocol.Index) (scope AliasScope) {
+	for _, index := range replacements {
+		current := s.GetOpenIndex(index.Name)
+		for _, alias := range slices.Concat(index.Aliases, current.GetAliases()) {
+			if !proto.Equal(index.FindAlias(alias.Name), current.FindAlias(alias.Name)) {
+				scope.Aliases = append(scope.Aliases, alias.Name)
+			}
+		}
+	}
+	if len(scope.Aliases) == 0 {
+		return scope
+	}
+	scope.Aliases = slices.Compact(slices.Sorted(slices.Values(scope.Aliases)))
+	for _, index := range listRecords(s.Indices) {
+		if index.Deletion == nil && len(scope.listAliasesOf(index)) > 0 {
+			scope.Indices = append(scope.Indices, index)
+		}
+	}
+	return scope
+}
+
+func (s *AliasScope) listAliasesOf(index *protocol.Index) (names []string) {
+	for _, alias := range index.Aliases {
+		if _, isChanged := slices.BinarySearch(s.Aliases, alias.Name); isChanged {
+			names = append(names, alias.Name)
+		}
+	}
+	return names
+}
+
+// ListNames returns the names on which the change needs the role admin, beside those of its own indices. An alias
+// takes a name from the indices, and redirects the requests of whoever uses it.
+func (s AliasScope) ListNames() []string {
+	names := slices.Clone(s.Aliases)
+	for _, index := range s.Indices {
+		names = append(names, index.Name)
+	}
+	return names
+}
+
+// BuildReplacements returns the next record of each index of change, or false if one is missing or being deleted.
+// That of a deleted index has an empty Deletion.
+func (s *State) BuildReplacements(change *protocol.AliasChange) (replacements []*protocol.Index, areAllOpen bool) {
+	namesByUUID := map[string]string{}
+	for name, index := range s.Indices {
+		namesByUUID[index.Uuid] = name
+	}
+	for i, request := range append(slices.Clone(change.GetIndices()), make([]*protocol.Index, len(change.GetDeletedIndexUuids()))...) {
+		uuid, deletion := request.GetUuid(), (*protocol.IndexDeletion)(nil)
+		if i >= len(change.Indices) {
+			uuid, deletion = change.DeletedIndexUuids[i-len(change.Indices)], &protocol.IndexDeletion{}
+		}
+		current := s.GetOpenIndex(namesByUUID[uuid])
+		if delete(namesByUUID, uuid); current == nil {
+			return nil, false
+		}
+		index := proto.CloneOf(current)
+		if index.Deletion = deletion; deletion == nil {
+			index.Aliases = request.Aliases
+		}
+		replacements = append(replacements, index)
+	}
+	return replacements, true
+}
+
+func (e *editor) changeAliases(change *protocol.AliasChange) *protocol.ChangeResult {
+	replacements, areAllOpen := e.BuildReplacements(change)
+	scope := e.GetAliasScope(replacements)
+	isChanged := func(index *protocol.Index) bool { return index.AliasVersion > change.GetBaseStateVersion() }
+	if !areAllOpen || slices.ContainsFunc(replacements, isChanged) || slices.ContainsFunc(scope.Indices, isChanged) {
+		return refuseConflict("the aliases or their indices")
+	}
+	err := e.CheckAliases(replacements)
+	for i := len(change.GetIndices()); i < len(replacements) && err == nil; i++ {
+		err = e.CheckDeletion(replacements[i])
+	}
+	if err != nil {
+		return refuseInvalid("%v", err)
+	}
+	e.startAliasFences(scope)
+	for _, index := range replacements {
+		if index.Deletion != nil {
+			e.deleteIndex(index.Uuid, true)
+		} else if current := e.Indices[index.Name]; len(scope.listAliasesOf(current))+len(scope.listAliasesOf(index)) > 0 {
+			index.AliasVersion, index.UnfencedAliases = e.Version+1, current.UnfencedAliases
+			e.indices.putRecord(index.Name, index)
+		}
+	}
+	return nil
+}
+
+// startAliasFences precedes the change of the aliases themselves.
+func (e *editor) startAliasFences(scope AliasScope) {
+	for _, index := range scope.Indices {
+		index = proto.CloneOf(index)
+		index.AliasVersion = e.Version + 1
+		index.UnfencedAliases = slices.Compact(slices.Sorted(slices.Values(append(index.UnfencedAliases, scope.listAliasesOf(index)...))))
+		e.indices.putRecord(index.Name, index)
+	}
+}
+
+// confirmAliasFences skips an index that has changed again. That change's request confirms both.
+func (e *editor) confirmAliasFences(fences *protocol.AliasFences) *protocol.ChangeResult {
+	isListed := map[string]bool{}
+	for _, uuid := range fences.GetIndexUuids() {
+		isListed[uuid] = true
+	}
+	for _, index := range listRecords(e.Indices) {
+		if isListed[index.Uuid] && index.Deletion == nil && len(index.UnfencedAliases) > 0 && index.AliasVersion <= fences.StateVersion {
+			index = proto.CloneOf(index)
+			index.UnfencedAliases = nil
+			e.indices.putRecord(index.Name, index)
+		}
+	}
+	return nil
+}
+
+// ListUnfencedIndices returns, in name order, the indices that may still serve a selected name with an earlier meaning.
+// Every name of an index that is being deleted has an earlier meaning.
+func (s *State) ListUnfencedIndices(isSelected func(name string) bool) []*protocol.Index {
+	return slices.DeleteFunc(listRecords(s.Indices), func(index *protocol.Index) bool {
+		hasSelectedName := isSelected(index.Name) || slices.ContainsFunc(index.Aliases, func(alias *protocol.Alias) bool { return isSelected(alias.Name) })
+		return !slices.ContainsFunc(index.UnfencedAliases, isSelected) && (index.Deletion == nil || !hasSelectedName)
+	})
+}
