@@ -87,7 +87,7 @@ func (s *State) isIdleSinceRecovery(record *protocol.Node, savedIncarnation uint
 			if member.NodeId != record.Id && member.VerifiedIncarnation > incarnationBeforeRecovery {
 				return false
 			}
-			isIdle = isIdle || member.VerifiedIncarnation == incarnationBeforeRecovery
+			isIdle = isIdle || member.VerifiedIncarnation == incarnationBeforeRecovery || shard.InSync[index].IsLogCopy && member.MinCandidateTerm != 0
 		}
 	}
 	return isIdle && s.GetRecoveryID() != 0
