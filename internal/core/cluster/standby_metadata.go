@@ -32,10 +32,16 @@ func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protoc
 	if refusal := e.checkIndexUpdate(index, change.Settings); refusal != nil {
 		return refusal
 	}
-	if refusal := e.changeUsers(change.UserChanges); refusal != nil {
+	var refusal *protocol.ChangeResult
+	if change.AliasChange != nil {
+		refusal = e.changeAliases(change.AliasChange)
+	} else {
+		refusal = e.changeUsers(change.UserChanges)
+	}
+	if refusal != nil {
 		return refusal
 	}
-	index = proto.CloneOf(index)
+	index = proto.CloneOf(e.Indices[index.Name])
 	hasAllUsers := change.HasAllUsers || index.StandbyMetadata.GetHasAllUsers()
 	index.StandbyMetadata = &protocol.StandbyMetadata{
 		SourceClusterId: change.SourceClusterId, StateVersion: e.Version + 1, HasAllUsers: hasAllUsers,

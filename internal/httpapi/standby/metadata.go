@@ -6,31 +6,16 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
-	"syncset/internal/auth"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/standby"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
-
-// maxUserChangeSize bounds the encoded users of one command.
-const maxUserChangeSize = 256 << 10
-
-// siteSettingPatterns match the index settings that each site has for itself: they depend on its machines or repositories, or
-// control the move between the sites.
-var siteSettingPatterns = []string{
-	catalog.SettingReplicaCount, catalog.SettingMinInSyncCopies, catalog.SettingDeferredMinInSyncCopies, cluster.SettingStandby, "index.blocks.*", "index.log_archive.*",
-}
-
-func isSiteSetting(name, _ string) bool {
-	return slices.ContainsFunc(siteSettingPatterns, func(pattern string) bool { return catalog.MatchPattern(pattern, name) })
-}
 
 // Metadata is the response of GET _metadata. The body of PUT _metadata has the Content of the source, and the rest of the standby.
 type Metadata struct {
@@ -91,7 +76,7 @@ func (c *metadataCache) describeIndex(state *cluster.State, index *protocol.Inde
 	if knownDigest != "" && result.Digest == knownDigest {
 		return result
 	}
-	source := &protocol.SourceMetadata{ClusterId: state.ClusterID, Settings: catalog.FormatIndexSettings(index.Settings), Mappings: index.Settings.Mappings}
+	source := &protocol.SourceMetadata{ClusterId: state.ClusterID, Settings: catalog.FormatIndexSettings(index.Settings), Mappings: index.Settings.Mappings, Aliases: index.Aliases}
 	maps.DeleteFunc(source.Settings, isSiteSetting)
 	if state.ListFollowingIndices()[index.StandbyMetadata.GetSourceClusterId()] == "" {
 		source.FormerSource = index.StandbyMetadata
@@ -135,12 +120,18 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		if call.Principal != nil && len(source.Users) > 0 && source.ClusterId != state.ClusterID {
 			plan = standby.PlanUsers(state, index, source)
 		}
-		change, err := buildReplication(state, index, source, plan)
+		aliases, aliasError := selectAliases(state, index, source.Aliases)
+		change, err := buildReplication(state, index, source, plan, aliases)
 		if err != nil {
 			return err
 		}
 		if change == nil {
-			return call.WriteJSON(map[string]any{"acknowledged": true, "shadowed_users": plan.ShadowedNames})
+			h.catalog.FenceAliases(index.UnfencedAliases, call.GetDeadline()) // A promotion confirms them in any case.
+			response := map[string]any{"acknowledged": aliasError == nil, "shadowed_users": plan.ShadowedNames}
+			if aliasError != nil {
+				response["alias_error"] = aliasError.Error()
+			}
+			return call.WriteJSON(response)
 		}
 		change.ReadStateVersion, change.SourceStateVersion = request.StateVersion, request.SourceStateVersion
 		_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}})
@@ -149,7 +140,7 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		} else if err != nil {
 			return err
 		}
-		call.DescribeChange("users", len(plan.Users)+len(plan.DeletedNames))
+		call.DescribeChange("users", len(change.UserChanges.GetUsers())+len(change.UserChanges.GetDeletedNames()))
 		stored := h.catalog.GetState().FindIndexByUUID(index.Uuid).GetStandbyMetadata()
 		if stored.GetReadStateVersion() == request.StateVersion { // Otherwise a later read has been applied, and this one must end.
 			request.StateVersion = stored.StateVersion
@@ -159,34 +150,3 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 
 // MetadataConflictErrorType answers a PUT of metadata that was read before the latest one committed.
 const MetadataConflictErrorType = "metadata_conflict_exception"
-
-// buildReplication returns the next command, or nil if index and the users already follow source. Deletions come first.
-func buildReplication(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, plan standby.UserPlan) (*protocol.MetadataReplication, error) {
-	definition := catalog.Definition{Settings: catalog.FormatIndexSettings(index.Settings), Mappings: source.Mappings}
-	maps.DeleteFunc(definition.Settings, func(name, value string) bool { return !isSiteSetting(name, value) })
-	for name, value := range source.Settings {
-		if !isSiteSetting(name, value) {
-			definition.Settings[name] = value
-		}
-	}
-	settings, err := definition.Resolve(state)
-	if err != nil {
-		return nil, err
-	}
-	users := &protocol.UserChanges{DeletedNames: plan.DeletedNames[:min(len(plan.DeletedNames), auth.MaxBatchSize)]}
-	for size, i := 0, 0; size < maxUserChangeSize && i < len(plan.Users); i++ {
-		users.Users, size = append(users.Users, plan.Users[i]), size+proto.Size(plan.Users[i])
-	}
-	change := &protocol.MetadataReplication{
-		IndexUuid: index.Uuid, SourceClusterId: source.ClusterId, ExpectedSettings: index.Settings, Settings: settings,
-		HasAllUsers: len(users.DeletedNames) == len(plan.DeletedNames) && len(users.Users) == len(plan.Users),
-	}
-	if len(users.DeletedNames)+len(users.Users) > 0 {
-		change.UserChanges = users
-		return change, auth.PrepareReplicatedUsers(state, users)
-	}
-	if stored := index.StandbyMetadata; stored.GetHasAllUsers() && stored.SourceClusterId == source.ClusterId && proto.Equal(settings, index.Settings) {
-		return nil, nil
-	}
-	return change, nil
-}

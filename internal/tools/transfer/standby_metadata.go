@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/time/rate"
 
 	"syncset/internal/httpapi/standby"
 	"syncset/internal/timeutil"
@@ -27,7 +28,8 @@ type metadataReplicator struct {
 	latest       standby.Metadata
 	targetDigest string
 	// confirmTime is the start of a recent read of the feed that has continued the standby's position.
-	confirmTime atomic.Pointer[time.Time]
+	confirmTime   atomic.Pointer[time.Time]
+	aliasWarnings rate.Sometimes
 }
 
 func (m *metadataReplicator) confirmSource(requestTime time.Time) {
@@ -72,6 +74,10 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if problem := response.Get("alias_error"); problem.Exists() {
+		m.aliasWarnings.Do(func() { slog.Warn("retrying to replicate the aliases", "error", problem.Str) })
+		return nil
 	}
 	if names := response.Get("shadowed_users").Array(); len(names) > 0 {
 		slog.Warn("users are not replicated, because the standby's cluster has different ones of the same names; delete them there unless that is intended",
