@@ -111,7 +111,7 @@ func (p *primary) notifyWatchers() {
 func (p *primary) updateFeedFloor() uint64 {
 	m, f := p.manager, &p.feed
 	switch {
-	case m.now >= f.expiryTime && len(f.watchers) == 0 || p.log.size >= m.options.WindowSize:
+	case m.now >= f.expiryTime && len(f.watchers) == 0 || !p.canRetainEntries():
 		f.floorSeqNo, f.markSeqNo = p.applied.SeqNo, p.applied.SeqNo
 	case m.now >= f.rotationTime:
 		f.floorSeqNo, f.markSeqNo, f.rotationTime = f.markSeqNo, p.applied.SeqNo, m.now+feedRetentionPeriod
