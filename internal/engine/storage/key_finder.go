@@ -44,8 +44,11 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 
 // allowFilterRead prefers the cursor for dense keys. A filter that is not loaded costs a read per key, and the
 // cursor at most one per chunk.
-func (f *keyFinder) allowFilterRead(table.FilterKind) (readsPage bool, err error) {
-	return f.isSparse, nil
+func (f *keyFinder) allowFilterRead(table.FilterKind) table.PageAccess {
+	if f.isSparse {
+		return table.ReadPage
+	}
+	return table.SkipPage
 }
 
 func (f *keyFinder) closeCursors() (err error) {

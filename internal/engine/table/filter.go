@@ -53,6 +53,8 @@ type Filter struct {
 	table *Table
 	kind  FilterKind
 	lines atomic.Pointer[[]byte]
+	// layout is nil until a probe has read a page.
+	layout atomic.Pointer[pageLayout]
 }
 
 // Probe is a key or a routing prefix, with its hashes.
@@ -63,9 +65,6 @@ type Probe struct {
 	kindCount FilterKind
 	isPrefix  bool
 }
-
-// MissHandler reports whether a probe may read a filter's page. If not, it can end the probe with an error.
-type MissHandler func(FilterKind) (readsPage bool, err error)
 
 // NewKeyProbe returns the probe for one key.
 func NewKeyProbe(key protocol.Key) Probe {
@@ -82,8 +81,7 @@ func NewRoutingProbe(prefix protocol.Key) Probe {
 	return Probe{key: prefix, hashes: [FilterKindCount]uint64{RoutingFilter: xxh3.HashString(string(prefix))}, kindCount: 1, isPrefix: true}
 }
 
-// MayMatch returns false only if the location has no key that the probe selects. onMiss is called
-// for a filter that is not loaded. Unless it allows the read of a page, that filter matches.
+// MayMatch returns false only if the location has no key that the probe selects.
 func (p *Probe) MayMatch(location *Location, onMiss MissHandler) (mayMatch bool, err error) {
 	// Most probes end at this line, without an access to the table. The sampled ones count only within its keys.
 	if hash := p.hashes[RoutingFilter]; location.routingLine != nil && hash%probeSampleInterval != 0 && !probeLine(location.routingLine, hash) {
@@ -152,23 +150,15 @@ func probeLine(line *[LineSize]byte, hash uint64) bool {
 	return found != 0
 }
 
-func (f *Filter) probeStored(hash uint64, onMiss MissHandler) (mayContain bool, err error) {
-	if f.GetSize() == 0 {
-		return false, nil
-	} else if readsPage, err := onMiss(f.kind); !readsPage {
-		return err == nil, err
-	}
-	index := selectLine(hash, f.table.FilterLineCounts[f.kind])
-	err = f.readPages(index/linesPerPage, 1, false, func(page []byte) { mayContain = probeLine(getLine(page, index%linesPerPage), hash) })
-	return mayContain && err == nil, err
-}
-
 func encodePageKey(kind FilterKind, pageIndex int) []byte {
 	return binary.BigEndian.AppendUint32([]byte{filterTag, byte(kind)}, uint32(pageIndex))
 }
 
-func (f *Filter) readPages(firstIndex, pageCount int, isSequential bool, visit func(page []byte)) error {
-	reader, err := f.table.acquireReader(isSequential)
+func (f *Filter) readAllPages(visit func(page []byte)) error {
+	if f.GetSize() == 0 {
+		return nil
+	}
+	reader, err := f.table.acquireReader(true)
 	if err != nil {
 		return err
 	}
@@ -177,14 +167,14 @@ func (f *Filter) readPages(firstIndex, pageCount int, isSequential bool, visit f
 	if err != nil {
 		return err
 	}
-	entry := iterator.SeekGE(encodePageKey(f.kind, firstIndex), 0)
-	for index := firstIndex; ; entry = iterator.Next() {
+	entry := iterator.SeekGE(encodePageKey(f.kind, 0), 0)
+	for index := 0; ; entry = iterator.Next() {
 		if entry == nil || !bytes.Equal(entry.K.UserKey, encodePageKey(f.kind, index)) ||
 			len(entry.InPlaceValue()) != min(pageSize, int(f.GetSize())-index*pageSize) {
 			return errors.Join(fmt.Errorf("table %s: cannot read page %d of filter %d", f.table.Path, index, f.kind), iterator.Close())
 		}
 		visit(entry.InPlaceValue())
-		if index++; index == firstIndex+pageCount {
+		if index++; int64(index)*pageSize >= f.GetSize() {
 			return iterator.Close()
 		}
 	}
@@ -198,13 +188,6 @@ func (f *Filter) GetSize() int64 {
 // IsLoaded reports whether probes need no table.
 func (f *Filter) IsLoaded() bool {
 	return f.lines.Load() != nil || f.GetSize() == 0
-}
-
-func (f *Filter) readAllPages(visit func(page []byte)) error {
-	if f.GetSize() == 0 {
-		return nil
-	}
-	return f.readPages(0, int(f.GetSize()+pageSize-1)/pageSize, true, visit)
 }
 
 // ValidateFilters reads the table's filters from its file, and checks their checksums.

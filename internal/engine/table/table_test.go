@@ -109,7 +109,7 @@ func TestFiltersHaveNoFalseNegativesAndFewFalsePositives(t *testing.T) {
 	tables, _ := writeTables(t, keys, len(keys), 1)
 	mayMatch := func(probe Probe) bool {
 		location := NewLocator([][]*Table{tables}).Locate(&probe, nil)[0]
-		isMatch, err := probe.MayMatch(&location, func(FilterKind) (bool, error) { return true, nil })
+		isMatch, err := probe.MayMatch(&location, func(FilterKind) PageAccess { return ReadPage })
 		testutil.RequireNoError(t, err)
 		return isMatch
 	}
