@@ -101,8 +101,8 @@ func measureColdReads(e *benchmarkEngine, stream *bench.Stream, scanCount uint64
 		documents, err := e.LookupBounded(copyID, []protocol.Write{{Action: protocol.ActionCreate, Key: key}})
 		return err == nil && !documents[0].IsLive, err
 	}
-	e.measureKeys("create", newKeys, lookUpKey)
 	e.measureKeys("late-create", oldKeys, func(copyID protocol.CopyID, key protocol.Key) (bool, error) { return lookUpKey(copyID, key+"-late") })
+	e.measureKeys("create", newKeys, lookUpKey)
 	e.measureKeys("get", oldKeys, func(copyID protocol.CopyID, key protocol.Key) (bool, error) {
 		result, err := e.ReadBounded(copyID, &protocol.Read{Keys: []protocol.Key{key}})
 		return err == nil && result.Documents[0].IsLive, err

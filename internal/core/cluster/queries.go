@@ -1,4 +1,4 @@
 package cluster
 
-// VersionQueries has reads with a protocol.QueryPlan.
+// VersionQueries has reads with a protocol.QueryPlan or with OmitsTotal.
 const VersionQueries = Version5
