@@ -44,7 +44,7 @@ func (e *Exporter) collectRecorded(w sampleWriter) {
 }
 
 func collectNodeReport(w sampleWriter, report *service.NodeReport) {
-	var primaryCount, damagedCount, installingCount, pendingCount, maxPendingSeconds, maxResyncSeconds, maxLag, documentCount, sizeBytes float64
+	var primaryCount, damagedCount, installingCount, pendingCount, maxPendingSeconds, maxResyncSeconds, maxLag, documentCount, sizeBytes, unindexedBytes float64
 	for _, copyReport := range report.Copies {
 		primaryCount += convertToNumber(copyReport.IsPrimary)
 		damagedCount += convertToNumber(copyReport.IsDamaged)
@@ -55,6 +55,7 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 		maxLag = max(maxLag, float64(copyReport.LastSeqNo)-float64(copyReport.AppliedSeqNo))
 		documentCount += float64(copyReport.DocumentCount)
 		sizeBytes += float64(copyReport.SizeBytes)
+		unindexedBytes += float64(copyReport.UnindexedBytes)
 	}
 	w.writeGauge("copies", "Shard copies on this node.", float64(len(report.Copies)))
 	w.writeGauge("primaries", "Primaries on this node.", primaryCount)
@@ -65,6 +66,8 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 	w.writeGauge("checkpoint_lag_operations", "Largest number of logged and not yet applied operations of a copy on this node.", maxLag)
 	w.writeGauge("documents", "Documents in the copies on this node.", documentCount)
 	w.writeGauge("stored_bytes", "Size of the copies on this node.", sizeBytes)
+	w.writeGauge("unindexed_bytes", "Uncompressed documents on this node that await the build of a secondary index.", unindexedBytes)
+	w.writeCounter("indexed_malformed_values_total", "Values that this node's copies left out of secondary indexes, because they do not fit the mapped type.", report.MalformedIndexedValueCount)
 	w.writeGauge("tables", "Table files of the copies on this node.", float64(report.Tables.Count))
 	w.writeGauge("open_tables_limit", "Tables that this node can keep open within its descriptor limit.", float64(report.Tables.MaxOpenCount))
 	w.writeGauge("routing_filter_bytes", "Size of the routing filters of the copies on this node.", float64(report.Tables.RoutingFilterBytes))

@@ -17,9 +17,14 @@ const (
 func (p *workerPool) executeQuery(job replication.Job) (isDone bool) {
 	readJob := job.(*replication.ReadJob)
 	var err error
-	if readJob.IsScan {
+	switch {
+	case readJob.Read.Routing == "" && readJob.Scope == nil && !p.confirmOtherShards(readJob):
+		return false
+	case readJob.Read.Routing == "":
+		readJob.Result, err = p.executeIndexedQuery(readJob)
+	case readJob.IsScan:
 		readJob.Result, err = p.engine.Read(readJob.Copy, readJob.Read)
-	} else {
+	default:
 		readJob.Result, err = p.engine.ReadBounded(readJob.Copy, readJob.Read)
 	}
 	readJob.HasFailed, readJob.NeedsScan = err != nil, errors.Is(err, engine.ErrNeedsScan)

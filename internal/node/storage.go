@@ -51,6 +51,7 @@ type storage struct {
 	// openedLog is log for the engine's goroutines, which can flush and merge before the log is open.
 	openedLog atomic.Pointer[wal.Log]
 
+	definitions definitionCache
 	quarantine  *quarantineService
 	savedStates *stateStore
 	// acceptedState may be ahead of the published state while it is being saved.
@@ -113,6 +114,7 @@ func (s *storage) startTasks(sendToController func(*protocol.NodeMessage)) {
 	ctx := s.tasks.ctx
 	s.tasks.Go(s.monitorDiskSpace)
 	s.tasks.Go(s.saveStatesPeriodically)
+	s.tasks.Go(s.signalDefinitionChanges)
 	s.tasks.Go(s.quarantine.runMaintenance)
 	s.tasks.Go(func() { s.sendDiskReports(sendToController) })
 	s.tasks.Go(func() { s.scrubber.Run(ctx, s.engine) })
@@ -142,6 +144,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	s.engine, stored, err = engine.Open(engine.Options{
 		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
 		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100, Space: &s.space,
+		GetDefinitions: s.getDefinitions,
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
 			if log := s.openedLog.Load(); log != nil {
 				log.MarkFlushed(flushed)

@@ -55,6 +55,7 @@ func (s *storage) addToReport(report *service.NodeReport) {
 	report.IsStoppedForRecovery = queryPlane(s.inbox, func(plane *dataplane.Plane) bool { return s.states.GetState() != nil && !plane.Copies.IsServing() })
 	report.Quarantine = s.quarantine.buildReport()
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
+	report.MalformedIndexedValueCount = s.engine.GetMalformedCount()
 	tables := s.engine.GetTableStats()
 	report.Tables = service.TableReport{
 		Count: tables.TableCount, MaxOpenCount: tables.MaxOpenTableCount, NeededDescriptorLimit: tables.TableCount * engine.DescriptorsPerOpenTable,
@@ -63,6 +64,7 @@ func (s *storage) addToReport(report *service.NodeReport) {
 	}
 	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Copies.ListCopies() }) {
 		documentCount, sizeBytes := s.engine.GetCopyStats(status.Copy)
+		indexableBytes, unindexedBytes := s.engine.GetUnindexedSize(status.Copy)
 		var snapshotFailures []service.SnapshotFailure
 		for _, failure := range status.SnapshotFailures {
 			snapshotFailures = append(snapshotFailures, service.SnapshotFailure(failure))
@@ -72,6 +74,7 @@ func (s *storage) addToReport(report *service.NodeReport) {
 			IsInstalling: status.IsInstalling, LastTerm: status.Last.Term, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
 			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
 			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures, StalledRecoveryNodes: status.StalledRecoveryNodes,
+			IndexableBytes: indexableBytes, UnindexedBytes: unindexedBytes,
 		})
 	}
 }

@@ -135,6 +135,9 @@ type NodeReport struct {
 	Copies           []CopyReport `json:"copies"`
 	Tables           TableReport  `json:"tables"`
 
+	// MalformedIndexedValueCount counts the flushed values that secondary indexes treat as missing because of their type.
+	MalformedIndexedValueCount uint64 `json:"malformed_indexed_value_count,omitempty"`
+
 	Quarantine QuarantineReport `json:"quarantine,omitzero"`
 }
 
@@ -184,6 +187,9 @@ type CopyReport struct {
 	AppliedSeqNo  uint64           `json:"applied_seq_no"`
 	DocumentCount uint64           `json:"document_count"`
 	SizeBytes     uint64           `json:"size_bytes"`
+	// IndexableBytes is the uncompressed size of the flushed documents if the shard has secondary indexes. UnindexedBytes of them await a build.
+	IndexableBytes uint64 `json:"indexable_bytes,omitempty"`
+	UnindexedBytes uint64 `json:"unindexed_bytes,omitempty"`
 	// HasDiverged means that the copy has committed writes that its primary lacks.
 	HasDiverged bool `json:"has_diverged,omitempty"`
 	// PendingRemovalSeconds is how long a primary has been waiting for a removal, or zero.

@@ -22,6 +22,10 @@ const (
 // TestDifferentialQueries compares the hits, order, totals and buckets of random searches by fields with those of
 // the OpenSearch at $SYNCSET_OPENSEARCH_URL. It uses that server and $SYNCSET_DIFFERENTIAL_SEEDS as TestDifferential does.
 func TestDifferentialQueries(t *testing.T) {
+	compareRandomQueries(t, false)
+}
+
+func compareRandomQueries(t *testing.T, isIndexed bool) {
 	referenceURL, seedCount := requireReference(t)
 	baseURL := startCluster(t).URL
 	for seed := range seedCount {
@@ -30,11 +34,18 @@ func TestDifferentialQueries(t *testing.T) {
 			generator := newQueryGenerator(rand.New(rand.NewPCG(seed, 1)))
 			index, bulk := "/differential-"+strings.ToLower(cryptorand.Text()), generator.generateBulk()
 			// With one shard, OpenSearch's counts of terms are exact.
-			for client, shardCount := range map[*apitest.Client]uint64{subject: 1 + seed%3, reference: 1} {
+			for client, shardCount := range map[*apitest.Client]uint64{subject: []uint64{1, 2, 3, 16}[seed%4], reference: 1} {
 				client.RequireStatus(200, "PUT "+index, fmt.Sprintf(`{"settings":{"number_of_shards":%d,"number_of_replicas":0},"mappings":%s}`, shardCount, queryMappings))
 				defer client.RequireStatus(200, "DELETE "+index, "")
 				if response := client.RequireStatus(200, "POST "+index+"/_bulk?refresh=true", bulk); response.GetField("errors").Bool() {
 					t.Fatalf("_bulk failed: %s", response.GetField("items.#.index.error"))
+				}
+			}
+			if isIndexed {
+				addIndexedFields(t, subject, index, generator)
+				laterBulk := generator.generateBulk()
+				for _, client := range []*apitest.Client{subject, reference} { // These replace documents that have postings in tables.
+					client.RequireStatus(200, "POST "+index+"/_bulk?refresh=true", laterBulk)
 				}
 			}
 			compareResponses := func(requestLine, body string) apitest.Response {
@@ -55,10 +66,16 @@ func TestDifferentialQueries(t *testing.T) {
 					compareResponses("POST "+index+"/_search?typed_keys", fmt.Sprintf(`{"query":%s,"size":0,"aggs":{"a":%s}}`, query, generator.generateAggregation()))
 				default:
 					members := fmt.Sprintf(`"query":%s,"size":%d,"sort":%s,"_source":false`, query, 1+generator.IntN(12), generator.generateSort())
+					tracking := ""
+					if isIndexed { // Without an exact total, a sorted scan ends early.
+						tracking = generator.pickText("", `,"track_total_hits":false`, `,"track_total_hits":2`)
+					}
 					for paging, page := generator.pickText("", `,"from":2`), 0; page < 4; page++ {
-						last := compareResponses("POST "+index+"/_search", "{"+members+paging+"}").GetField("hits.hits|@reverse|0.sort")
+						last := compareResponses("POST "+index+"/_search", "{"+members+paging+tracking+"}").GetField("hits.hits|@reverse|0.sort")
 						if paging = `,"search_after":` + last.Raw; !last.Exists() {
 							break
+						} else if last.Get("0").Raw == "null" { // OpenSearch then fails with a NullPointerException.
+							tracking = ""
 						}
 					}
 				}

@@ -21,6 +21,9 @@ type queryGenerator struct {
 	requestGenerator
 	// center is near all dates, so that no histogram has many buckets.
 	center time.Time
+	// entries has the fields of each secondary index, if there are any.
+	entries      [][]string
+	favoredField string
 }
 
 // dateCenters are transitions of the zones of pickZone, a leap day, the end of a year and a time before 1970.
@@ -31,7 +34,7 @@ var dateCenters = []string{
 
 func newQueryGenerator(random *rand.Rand) *queryGenerator {
 	center, _ := time.Parse(time.RFC3339, dateCenters[random.IntN(len(dateCenters))])
-	return &queryGenerator{requestGenerator{Rand: random}, center}
+	return &queryGenerator{requestGenerator: requestGenerator{Rand: random}, center: center}
 }
 
 func (g *queryGenerator) pickZone() string {
@@ -113,10 +116,16 @@ func (g *queryGenerator) generateBulk() (body string) {
 }
 
 func (g *queryGenerator) pickField() string {
+	if g.favoredField != "" && g.IntN(2) == 0 {
+		return g.favoredField
+	}
 	return g.pickText(strings.Fields("event state depot.keyword site count rank level weight price width fee serial signed time time time due stop.city stop.geo.zone")...)
 }
 
 func (g *queryGenerator) generateQuery() string {
+	if g.entries != nil {
+		return g.generateIndexedQuery()
+	}
 	routing := g.pickText(`{"term":{"_routing":"P0"}}`, `{"terms":{"_routing":["P0","P1","P2","P9"]}}`, `{"terms":{"_routing":["P0","P1","P2"]}}`,
 		`{"bool":{"should":[{"term":{"_routing":"P1"}},{"term":{"_routing":"P2"}}]}}`)
 	return `{"bool":{"filter":[` + routing + "," + g.generateFilter(g.IntN(3)) + `]}}`

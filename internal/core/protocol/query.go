@@ -1,6 +1,7 @@
 package protocol
 
-// QueryPlan makes a ReadSearch with a Routing evaluate a compiled query, which replaces the read's IDs, bounds and order.
+// QueryPlan makes a ReadSearch evaluate a compiled query, which replaces the read's IDs, bounds and order. Without a
+// Routing it uses secondary indexes, and the plan can list more shards.
 // Only package query interprets it. It needs cluster.VersionQueries.
 type QueryPlan struct {
 	Encoded []byte

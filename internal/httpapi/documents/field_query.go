@@ -29,6 +29,11 @@ const (
 // fieldQuery is the state of a search that needs package query: any but a conjunction of routing values and ids, in id order.
 type fieldQuery struct {
 	request query.Request
+	// isIndexed is set if it has no routing values, and so needs a secondary index.
+	isIndexed       bool
+	sufficientCount *uint64
+	// hasUnevenMatches is set once equal shares of sufficientCount have not sufficed.
+	hasUnevenMatches bool
 	// afterKey is the sort key of the last hit of a scroll.
 	afterKey          []byte
 	hasRefreshedState bool
@@ -71,12 +76,9 @@ func (s *search) parseFieldQuery(call *rest.Call, body gjson.Result) error {
 	routings, err := query.ListRoutings(request.Query)
 	if err != nil {
 		return convertQueryError(err)
-	} else if routings == nil {
-		return rest.NewArgumentError("a search that filters, sorts or aggregates by fields, or has [should] or [must_not], needs a [term] or [terms] query on [_routing] " +
-			"in its [filter], because it would otherwise read every document; the parameter [routing] only selects a shard")
 	}
 	s.routings = slices.DeleteFunc(routings, func(routing string) bool { return routing == "" || len(routing) > protocol.MaxRoutingLength })
-	s.ids, s.after, s.isSorted, s.fieldQuery = nil, cursor{}, len(request.SortClauses) > 0, &fieldQuery{request: request}
+	s.ids, s.after, s.isSorted, s.fieldQuery = nil, cursor{}, len(request.SortClauses) > 0, &fieldQuery{request: request, isIndexed: routings == nil}
 	if request.SearchAfter.Exists() && s.from > 0 {
 		return rest.NewArgumentError("[search_after] requires that [from] is 0, found [%d]", s.from)
 	}
@@ -93,16 +95,18 @@ func convertQueryError(err error) error {
 }
 
 // compilePlans compiles the query once for each distinct mapping of indices.
-func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices []*protocol.Index, routingCount int) error {
+func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices []*protocol.Index, s *search) error {
+	routingCount := len(s.routings)
+	q.sufficientCount = s.getSufficientCount()
 	if err := rest.RequireVersion(state, cluster.VersionQueries, "a search by fields"); err != nil {
 		return err
 	} else if len(indices)*routingCount > maxQueryReadCount {
 		return rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads for a search by fields", routingCount, len(indices), maxQueryReadCount)
 	}
 	q.compiled, q.plans = nil, map[*protocol.Index]*protocol.QueryPlan{}
-	plansByMappings, sentSize := map[string]*protocol.QueryPlan{}, 0
+	plansByMappings, sentSize := map[[2]string]*protocol.QueryPlan{}, 0
 	for _, index := range indices {
-		mappings := jsonvalue.View(index.Settings.Mappings).Raw
+		mappings := [2]string{jsonvalue.View(index.Settings.Mappings).Raw, index.Settings.OtherSettings[catalog.SettingIndexedFields]}
 		if plansByMappings[mappings] == nil {
 			encoded, err := q.compilePlan(index)
 			if err == nil {
@@ -129,7 +133,13 @@ func (q *fieldQuery) compilePlan(index *protocol.Index) (encoded []byte, err err
 	} else if err != nil {
 		return nil, convertQueryError(err)
 	}
-	compiled.AssumeListedRouting()
+	if !q.isIndexed {
+		compiled.AssumeListedRouting()
+	} else if err := compiled.CheckIndexes(index.Name, catalog.GetIndexedFields(index)); err != nil {
+		return nil, convertQueryError(err)
+	} else {
+		compiled.Plan.SufficientCount = q.sufficientCount
+	}
 	if q.afterKey != nil {
 		compiled.Plan.AfterKey = q.afterKey
 	}

@@ -2,6 +2,8 @@ package documents
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"strings"
 
 	"syncset/internal/core/protocol"
@@ -18,6 +20,8 @@ type queryRounds struct {
 	merger   *query.Merger
 	budget   resultBudget
 	template protocol.Read
+	// groups is nil unless the query is indexed.
+	groups *shardGroups
 	// keptSize is the memory of the merged result when it was last copied.
 	keptSize int
 }
@@ -38,7 +42,13 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 		template: protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
 	}
 	result.shardCount = countShards(reads)
-	for roundSize := min(maxQueryRoundReadCount, maxRoundHitCount/max(1, shardHitCount)); len(reads) > 0; checksCatalog = false {
+	maxReadCount := maxQueryRoundReadCount
+	allReads := reads
+	if r.isIndexed {
+		r.groups, maxReadCount = h.newShardGroups(s.fieldQuery, len(reads)), maxIndexedRoundReadCount
+		reads = r.groups.groupReads(slices.Clone(reads))
+	}
+	for roundSize := min(maxReadCount, maxRoundHitCount/max(1, shardHitCount)); len(reads) > 0; checksCatalog = false {
 		requests := r.buildRequests(reads[:min(roundSize, len(reads))])
 		if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), checksCatalog); err != nil {
 			return result, err
@@ -51,9 +61,15 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 		if copy(reads, refused); len(refused) > 0 {
 			roundSize = len(requests) - len(refused)
 		}
+		reads = append(reads, r.groups.takeOmitted()...)
 		if len(refused) > 0 || len(reads) > 0 && r.budget.reservedSize > 2*r.keptSize+maxUnsortedSize {
 			r.releaseResults()
 		}
+	}
+	if r.groups.isTotalIncomplete(r.merger.TotalCount) {
+		r.budget.shrinkTo(0)
+		r.hasUnevenMatches = true
+		return h.executeQueryRounds(call, s, allReads, false, needsSource)
 	}
 	result.totalCount, result.hits = r.merger.TotalCount, make([]hit, len(r.hits))
 	for i := range r.hits {
@@ -72,7 +88,7 @@ func (r *queryRounds) buildRequests(reads []shardRead) (requests []protocol.Requ
 	r.budget.err = nil
 	for size := 0; len(requests) < len(reads) && size < maxRoundRequestSize; {
 		planned, read := reads[len(requests)], r.template
-		read.Routing, read.Query = planned.routing, r.plans[planned.index]
+		read.Routing, read.Query = planned.routing, r.groups.extendPlan(r.plans[planned.index], planned.shard)
 		requests, size = append(requests, protocol.Request{Shard: planned.shard, Read: &read, ResultBudget: &r.budget}), size+read.GetSize()
 	}
 	return requests
@@ -86,8 +102,12 @@ func (r *queryRounds) mergeResults(requests []protocol.Request, reads []shardRea
 			return nil, err
 		} else if isRefused {
 			refused = append(refused, reads[i])
-		} else if err := r.merger.AddResult(reads[i].index, &requests[i].ReadResult); err != nil {
+		} else if err := r.merger.AddResult(reads[i].index, &requests[i].ReadResult); errors.Is(err, query.ErrLacksPostings) {
+			return nil, newIndexBuildingError(reads[i].index)
+		} else if err != nil {
 			return nil, convertQueryError(err)
+		} else {
+			r.groups.recordResult(reads[i], requests[i].ReadResult.TotalCount, r.merger.OmittedShardNumbers)
 		}
 	}
 	if len(refused) == len(requests) {

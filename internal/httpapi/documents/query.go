@@ -34,6 +34,8 @@ type search struct {
 	// totalLimit is a number in track_total_hits, above which the total is reported as a lower bound.
 	totalLimit    int
 	hasTotalLimit bool
+	// tracksExactTotal is set if the request asks for that, which is the default unless it uses secondary indexes.
+	tracksExactTotal bool
 	// Unless sliceCount is zero, the search reads the shards whose id modulo sliceCount is sliceID.
 	sliceID, sliceCount uint64
 	// allowsAnyOrder is set by sorting on _doc. Outside a scroll, that is the order of ids.
@@ -151,7 +153,7 @@ func (s *search) setOption(name, text string) (isKnown bool, err error) {
 	case "rest_total_hits_as_int":
 		s.returnsTotalAsInt, err = parseBool(name, cmp.Or(text, "true"))
 	case "track_total_hits":
-		s.omitsTotal = text == "false" || text == "-1"
+		s.omitsTotal, s.tracksExactTotal = text == "false" || text == "-1", text == "true" || text == ""
 		if s.hasTotalLimit = !s.omitsTotal && text != "true" && text != ""; s.hasTotalLimit {
 			s.totalLimit, err = parseHitCount(name, text)
 		}

@@ -224,7 +224,7 @@ func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hit
 	sorted := *s
 	sorted.isSorted, sorted.size = true, max(1, min(s.size, newPageBudget(call).maxSize/max(1, int(state.HitSize))))
 	if s.fieldQuery != nil {
-		s.fieldQuery.afterKey, s.fieldQuery.request.Now = state.AfterKey, state.Now
+		s.fieldQuery.afterKey, s.fieldQuery.request.Now, sorted.omitsTotal = state.AfterKey, state.Now, true
 	} else if state.After != nil {
 		encoded, _ := json.Marshal(state.After)
 		if sorted.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {

@@ -44,6 +44,7 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 	} else if s.sliceCount > 0 {
 		return rest.NewValidationError("[slice] can only be used with [scroll]")
 	}
+	s.limitIndexedTotal()
 	result, err := h.executeSearch(call, &s)
 	if err != nil {
 		return err

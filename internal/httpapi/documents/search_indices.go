@@ -45,7 +45,7 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 		return searchResult{}, err
 	}
 	if q := s.fieldQuery; q != nil {
-		if err := q.compilePlans(call, state, indices, len(s.routings)); err != nil && !q.hasRefreshedState {
+		if err := q.compilePlans(call, state, indices, s); err != nil && !q.hasRefreshedState {
 			// This node may lag behind an acknowledged change of the mappings, or of the cluster version.
 			h.catalog.TryRefreshState()
 			q.hasRefreshedState = true

@@ -115,6 +115,12 @@ func (e *Extractor) visitValue(value gjson.Result, complete, partial uint64, pat
 			e.visitValue(member, complete, partial, pathOffset)
 		} else if memberComplete, memberPartial := e.matchMember(name.Str, partial, pathOffset); memberComplete|memberPartial != 0 {
 			e.visitValue(member, memberComplete, memberPartial, pathOffset+len(name.Str)+1)
+			// Member names are distinct, so only a path with dots can occur again.
+			if !strings.Contains(name.Str, ".") {
+				if partial &^= memberComplete; partial == 0 {
+					return false
+				}
+			}
 		}
 		return e.getError() == nil
 	})

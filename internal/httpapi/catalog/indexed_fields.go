@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"encoding/json"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/httpapi/rest"
+	"syncset/internal/query/mapping"
+	"syncset/internal/query/postings"
+)
+
+// SettingIndexedFields lists the secondary indexes. Its entries contain commas, so unlike other lists it is stored as JSON.
+const SettingIndexedFields = postings.SettingName
+
+func isIndexedFieldsName(name string) bool {
+	return "index."+strings.TrimPrefix(name, "index.") == SettingIndexedFields
+}
+
+// formatIndexedFields returns the stored value for a list of entries, a single one, or an earlier result. It is empty without any.
+func formatIndexedFields(value gjson.Result) string {
+	if strings.HasPrefix(value.Str, "[") {
+		return strings.Clone(value.Str)
+	}
+	entries, _ := jsonvalue.GetScalarTexts(value)
+	if len(entries) == 0 || len(entries) == 1 && entries[0] == "" {
+		return ""
+	}
+	encoded, _ := json.Marshal(entries) // Strings are encodable.
+	return string(encoded)
+}
+
+// GetResponseValue returns the value of a setting as a response has it.
+func (s Settings) GetResponseValue(name string) any {
+	if text := s[name]; name == SettingIndexedFields && json.Valid([]byte(text)) {
+		return json.RawMessage(text)
+	}
+	return s[name]
+}
+
+func (d *Definition) validateIndexedFields(state *cluster.State) error {
+	text := d.Settings[SettingIndexedFields]
+	if text == "" {
+		return nil
+	} else if err := rest.RequireVersion(state, cluster.VersionQueries, "setting ["+SettingIndexedFields+"]"); err != nil {
+		return err
+	}
+	mappings, _ := mapping.Parse(jsonvalue.View(d.Mappings)) // An earlier release may have stored invalid fields.
+	if _, err := postings.ParseSetting(text, mappings); err != nil {
+		return rest.NewArgumentError("%v", err)
+	}
+	return nil
+}
+
+var parsedIndexedFields, _ = lru.New[*protocol.IndexSettings, postings.Definitions](parsedMappingsCacheSize)
+
+// GetIndexedFields returns the secondary indexes of index.
+func GetIndexedFields(index *protocol.Index) postings.Definitions {
+	definitions, isCached := parsedIndexedFields.Get(index.Settings)
+	if !isCached {
+		definitions, _ = postings.ParseSetting(index.Settings.OtherSettings[SettingIndexedFields], GetMappings(index)) // Resolve has validated it.
+		parsedIndexedFields.Add(index.Settings, definitions)
+	}
+	return definitions
+}

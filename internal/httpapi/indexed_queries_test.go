@@ -1,0 +1,113 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/query"
+	"syncset/internal/query/plan"
+)
+
+const (
+	indexedByNumber = `{"settings":{"number_of_shards":12,"indexed_fields":["number"]},"mappings":` + numberMapping + `}`
+	searchForSeven  = `{"query":{"term":{"number":7}},"size":0}`
+)
+
+func TestIndexedFieldsNeedTheFinalizedUpgrade(t *testing.T) {
+	backend := apitest.NewUnfinalizedBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	if response := client.RequireStatus(400, "PUT /scans", indexedByNumber); !strings.Contains(response.Body, "finalize-upgrade") {
+		t.Errorf("the response is %s, expected advice to finalize the upgrade", response.Body)
+	}
+	backend.ApplyChange(clustertest.BuildFinalization())
+	client.RequireStatus(200, "PUT /scans", indexedByNumber)
+}
+
+// interceptIndexedReads answers each read with the count and the partial result that answer gives for its plan.
+func interceptIndexedReads(t *testing.T, backend *apitest.Backend, answer func(*protocol.Request, *plan.Plan) (uint64, *plan.Partial)) {
+	backend.SetFaults(apitest.Faults{InterceptExecute: func(requests []protocol.Request) error {
+		for i := range requests {
+			var received plan.Plan
+			if err := proto.Unmarshal(requests[i].Read.Query.Encoded, &received); err != nil {
+				t.Error(err)
+			}
+			totalCount, partial := answer(&requests[i], &received)
+			encoded, _ := proto.Marshal(partial)
+			if requests[i].ReadResult = (protocol.ReadResult{Outcome: protocol.OutcomeUnavailable}); partial != nil {
+				requests[i].ReadResult = protocol.ReadResult{Outcome: protocol.OutcomeOK, TotalCount: totalCount, Query: &protocol.QueryResult{Partial: encoded}}
+			}
+		}
+		return nil
+	}})
+}
+
+func TestIndexedSearchReadsEachShardOnceOrFailsWhole(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", strings.Replace(indexedByNumber, "12", "60", 1))
+	readCount := 0
+	interceptIndexedReads(t, backend, func(_ *protocol.Request, received *plan.Plan) (uint64, *plan.Partial) {
+		readCount++
+		omitted := received.OtherShardNumbers[:min(2, len(received.OtherShardNumbers))]
+		return uint64(1 + len(received.OtherShardNumbers) - len(omitted)), &plan.Partial{OmittedShardNumbers: omitted}
+	})
+	requireField(t, client.RequireStatus(200, "POST /scans/_search", searchForSeven), "[hits.total.value,_shards.successful]", "[60,60]")
+	if maxCount := 3 * len(backend.GetState().Nodes); readCount > maxCount {
+		t.Errorf("readCount=%d, expected at most %d: one for each node, and one for each omitted shard", readCount, maxCount)
+	}
+
+	interceptIndexedReads(t, backend, func(_ *protocol.Request, received *plan.Plan) (uint64, *plan.Partial) {
+		if len(received.OtherShardNumbers) == 0 {
+			return 0, nil
+		}
+		return 1, &plan.Partial{OmittedShardNumbers: received.OtherShardNumbers[:1]}
+	})
+	requireField(t, client.RequireStatus(503, "POST /scans/_search", searchForSeven), "error.type", "no_shard_available_action_exception")
+
+	interceptIndexedReads(t, backend, func(*protocol.Request, *plan.Plan) (uint64, *plan.Partial) {
+		return 0, &plan.Partial{Refusal: query.ErrLacksPostings.Error(), LacksPostings: true}
+	})
+	requireField(t, client.RequireStatus(503, "POST /scans/_search", searchForSeven), "error.type", "secondary_index_building_exception")
+}
+
+func TestIndexedTotalIsRightIfOneNodeHasAllMatches(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", strings.Replace(indexedByNumber, "12", "60", 1))
+	firstShard := backend.GetState().Indices["scans"].FirstShardId
+	for matchCount, expected := range map[uint64]string{9000: `{"value":9000,"relation":"eq"}`, 20_000: `{"value":10000,"relation":"gte"}`} {
+		interceptIndexedReads(t, backend, func(request *protocol.Request, received *plan.Plan) (uint64, *plan.Partial) {
+			if request.Shard != firstShard {
+				return 0, &plan.Partial{}
+			} else if received.SufficientCount != nil {
+				return min(matchCount, *received.SufficientCount), &plan.Partial{}
+			}
+			return matchCount, &plan.Partial{}
+		})
+		requireField(t, client.RequireStatus(200, "POST /scans/_search", searchForSeven), "hits.total", expected)
+		requireField(t, client.RequireStatus(200, "POST /scans/_search?track_total_hits=true", searchForSeven), "hits.total.value", fmt.Sprint(matchCount))
+		requireField(t, client.RequireStatus(200, "POST /scans/_count", `{"query":{"term":{"number":7}}}`), "count", fmt.Sprint(matchCount))
+	}
+}
+
+func TestIndexedScrollReturnsEachMatchOnce(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", indexedByNumber)
+	for i := range 7 {
+		client.RequireStatus(201, fmt.Sprint("PUT /scans/_doc/", i), fmt.Sprintf(`{"number":%d}`, i/2))
+	}
+	var ids []string
+	page := client.RequireStatus(200, "POST /scans/_search?scroll=1m", `{"query":{"range":{"number":{"gte":1}}},"sort":{"number":"desc"},"size":2}`)
+	for ; page.GetField("hits.hits.#").Int() > 0; page = client.RequireStatus(200, "POST /_search/scroll", `{"scroll_id":`+page.GetField("_scroll_id").Raw+`}`) {
+		requireField(t, page, "hits.total.value", "5")
+		ids = append(ids, page.GetField("hits.hits.#._id").Raw)
+	}
+	if actual := strings.Join(ids, ""); actual != `["6","4"]["5","2"]["3"]` {
+		t.Errorf("the pages are %s", actual)
+	}
+}
