@@ -214,7 +214,7 @@ func (p *peer) logFailure(message string, err error) {
 // The methods below require p.mutex.
 
 func (p *peer) writeFrame(frame []byte) {
-	if err := writeFrame(p.conn.stream, frame); err != nil {
+	if err := writeFrame(recordWriter{p.conn}, frame); err != nil {
 		p.logFailure("cannot send to a node", err)
 		p.closeConn()
 	}

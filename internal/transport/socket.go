@@ -41,7 +41,9 @@ type socket struct {
 
 	mutex sync.Mutex
 	write systemCall
-	queue net.Buffers
+	// collected, unless nil, receives the writes of a recordWriter.
+	collected *[]byte
+	queue     net.Buffers
 	// queuedSize includes the bytes that drainQueue is writing, so it is zero only when that
 	// goroutine has no more to write.
 	queuedSize int
@@ -64,6 +66,7 @@ func (s *socket) enableQueueing() error {
 	if err := s.Conn.(*net.TCPConn).SetKeepAlivePeriod(meshKeepAliveDelay); err != nil {
 		return err
 	}
+	avoidBBR(s.rawConn)
 	return setStallTimeout(s.rawConn, stallTimeout)
 }
 
@@ -116,6 +119,15 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.collected != nil {
+		*s.collected = append(*s.collected, data...)
+		return len(data), nil
+	}
+	return s.writeOrQueue(data)
+}
+
+// writeOrQueue requires s.mutex.
+func (s *socket) writeOrQueue(data []byte) (int, error) {
 	remaining := data
 	if s.queuedSize == 0 {
 		size, err := s.write.executeCall(s.rawConn.Write, data)

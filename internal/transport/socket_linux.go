@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -55,6 +56,16 @@ func setSocketOption(rawConn syscall.RawConn, level, option, value int) error {
 
 func setStallTimeout(rawConn syscall.RawConn, timeout time.Duration) error {
 	return setSocketOption(rawConn, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+// avoidBBR replaces that congestion control by Reno, which needs no privilege. BBR paces bursts, and every ten seconds it
+// shrinks a busy connection's window to four segments for 200 ms, during which every write on it waits. See journal/stripes.md.
+func avoidBBR(rawConn syscall.RawConn) {
+	_ = rawConn.Control(func(descriptor uintptr) { // The connection also works with BBR.
+		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(name, "bbr") {
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
 }
 
 // deferPortSelection lets connections to different peers share a source port. Otherwise binding the

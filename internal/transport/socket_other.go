@@ -20,4 +20,7 @@ func getUnreadInputAge(uintptr) time.Duration { return 0 }
 // setStallTimeout needs Linux. Elsewhere only a full queue or TCP's own timeout resets a connection.
 func setStallTimeout(syscall.RawConn, time.Duration) error { return nil }
 
+// avoidBBR needs Linux.
+func avoidBBR(syscall.RawConn) {}
+
 func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }
