@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,10 @@ import (
 	"syncset/internal/node"
 	"syncset/internal/resources"
 )
+
+// gatewayGCPercent applies within --memory-budget. A collection scans every connection, and delays the requests of a busy
+// gateway. See journal/stripes.md.
+const gatewayGCPercent = 400
 
 func newGatewayCommand() *cobra.Command {
 	options := node.Options{MemoryBudget: resources.GetDefaultMemoryBudget(0)}
@@ -27,6 +32,9 @@ func newGatewayCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.TLS, err = security.LoadTLS(config.Listener{FlagName: "http-listen", Address: httpListen}); err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(gatewayGCPercent)
 			}
 			return serveClients(command.Context(), options, httpListen, security, node.StartGateway)
 		},

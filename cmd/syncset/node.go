@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -128,7 +129,10 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 	}
 	options.Recorder, options.Logger = metrics.NewRecorder(), slog.Default()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(options.GetGoMemoryLimit())
+		// The collector counts ballast as live data, but its pages are never resident.
+		ballast := make([]byte, options.GetBallastSize())
+		defer runtime.KeepAlive(ballast)
+		debug.SetMemoryLimit(options.GetGoMemoryLimit() + int64(len(ballast)))
 	}
 	running, err := start(options)
 	if err != nil {

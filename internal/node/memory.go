@@ -31,3 +31,13 @@ func (o *Options) GetGoMemoryLimit() int64 {
 	}
 	return max(limit, min(o.MemoryBudget, minGoMemoryLimit))
 }
+
+// GetBallastSize returns how much a node's heap may grow between two collections, beyond its live data. A small heap
+// would be collected many times a second. It is zero for a gateway. See journal/stripes.md.
+func (o *Options) GetBallastSize() int64 {
+	const maxBallastSize, budgetDivisor = 128 << 20, 16
+	if o.DataDirectory == "" {
+		return 0
+	}
+	return min(o.MemoryBudget/budgetDivisor, maxBallastSize)
+}
