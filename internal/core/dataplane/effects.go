@@ -31,7 +31,7 @@ type Driver interface {
 
 // Network carries frames between nodes. They may be lost, repeated and reordered. No method may block.
 type Network interface {
-	// Send copies what it keeps of frame.
+	// Send copies what it keeps of frame. It must be safe for concurrent use.
 	Send(to protocol.NodeID, frame []byte)
 	// Disconnect closes the connection to peer, which leads to HandlePeerDown.
 	Disconnect(peer protocol.NodeID)

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -16,12 +17,13 @@ const (
 
 // link collects one iteration's messages to a peer.
 type link struct {
-	peer protocol.NodeID
+	// relay is that of the last routeFrame, or zero.
+	peer, relay protocol.NodeID
 	// frame is empty, or holds a header and messages. The local link has no header.
 	frame        []byte
 	expectsReply bool
-	// isSent marks a link that has sent since the last tick.
-	isSent bool
+	// isSent marks a link that has sent since the last releaseIdleBuffer, and isListed one in linkTable.unsent.
+	isSent, isListed bool
 }
 
 type linkTable struct {
@@ -44,8 +46,8 @@ func (p *Plane) prepareLink(peer protocol.NodeID, kind FrameKind, expectsReply b
 		l = &link{peer: peer}
 		p.links.byPeer[peer] = l
 	}
-	if len(l.frame) == 0 {
-		p.links.unsent = append(p.links.unsent, l)
+	if !l.isListed {
+		l.isListed, p.links.unsent = true, append(p.links.unsent, l)
 	} else if len(l.frame) >= maxFrameSize {
 		p.sendFrame(l)
 	}
@@ -120,22 +122,35 @@ func (t *linkTable) takeLocalFrame() []byte {
 	return payload
 }
 
+// sendFrames can use several threads, because each frame costs its encryption and a system call.
 func (p *Plane) sendFrames() {
+	routed := p.links.unsent[:0]
 	for _, l := range p.links.unsent {
-		if len(l.frame) > 0 {
-			p.sendFrame(l)
+		if l.isListed = false; len(l.frame) > 0 {
+			p.routeFrame(l)
+			routed = append(routed, l)
 		}
 	}
-	p.links.unsent = p.links.unsent[:0]
+	p.links.unsent = routed
+	p.runTasks(len(routed), p.sendUnsentFrame)
+	p.links.unsent = routed[:0]
 }
 
 func (p *Plane) sendFrame(l *link) {
+	p.routeFrame(l)
+	p.transmitFrame(l)
+}
+
+func (p *Plane) routeFrame(l *link) {
 	p.linkMonitor.AddLoad(0, len(l.frame))
-	if relay := p.linkMonitor.RouteFrame(l.peer, l.expectsReply); relay == 0 {
-		p.effects.Send(l.peer, l.frame)
-	} else {
-		p.effects.Send(relay, setFrameHeader(l.frame, FrameToRelay, l.peer))
+	if l.relay = p.linkMonitor.RouteFrame(l.peer, l.expectsReply); l.relay != 0 {
+		setFrameHeader(l.frame, FrameToRelay, l.peer)
 	}
+}
+
+// transmitFrame follows routeFrame, and modifies only l.
+func (p *Plane) transmitFrame(l *link) {
+	p.effects.Send(cmp.Or(l.relay, l.peer), l.frame)
 	l.frame, l.expectsReply, l.isSent = l.frame[:0], false, true
 }
 
@@ -143,7 +158,7 @@ func (t *linkTable) releaseIdleBuffers() {
 	t.local.releaseIdleBuffer()
 	t.large.releaseIdleBuffer()
 	for peer, l := range t.byPeer {
-		if protocol.IsGateway(peer) && !l.isSent && len(l.frame) == 0 {
+		if protocol.IsGateway(peer) && !l.isSent && !l.isListed {
 			delete(t.byPeer, peer) // The gateway may have stopped.
 		}
 		l.releaseIdleBuffer()

@@ -12,7 +12,7 @@ const (
 	// A stripe does not encode a message above 1/largeMessageDivisor of MaxAppendSize, which saves a copy of it.
 	largeMessageDivisor = 32
 	// Between iterations a stripe keeps its share of maxTotalStripeCapacity, or more while all together stay within that.
-	maxTotalStripeCapacity = 4 << 20
+	maxTotalStripeCapacity = 8 << 20
 )
 
 // stripe implements replication.Effects for one share of the node's copies. Stripes are flushed concurrently, so
@@ -78,14 +78,22 @@ func (p *Plane) flushStripes() {
 			p.dueStripes = append(p.dueStripes, s)
 		}
 	}
-	if len(p.dueStripes) > 0 && p.effects.Storage != nil {
-		p.effects.RunTasks(len(p.dueStripes), p.flushDueStripe)
-	}
+	p.runTasks(len(p.dueStripes), p.flushDueStripe)
 	p.Copies.Flush()
 	for _, s := range p.stripes {
 		if len(s.segments)+len(s.deferredReplies)+len(s.latencies)+len(s.jobs) > 0 {
 			p.drainStripe(s)
 		}
+	}
+}
+
+func (p *Plane) runTasks(taskCount int, runTask func(index int)) {
+	if taskCount > 1 && p.effects.Storage != nil {
+		p.effects.RunTasks(taskCount, runTask)
+		return
+	}
+	for index := range taskCount {
+		runTask(index)
 	}
 }
 

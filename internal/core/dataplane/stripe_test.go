@@ -22,6 +22,7 @@ type stripedNode struct {
 	replication.Storage
 	nodes map[protocol.NodeID]*stripedNode
 
+	sendMutex          sync.Mutex
 	frameCounts        map[protocol.NodeID]int
 	syncCount          int
 	syncedBatch        uint64
@@ -74,6 +75,8 @@ func (n *stripedNode) RunTasks(taskCount int, runTask func(int)) {
 func (n *stripedNode) Send(to protocol.NodeID, encoded []byte) {
 	if frame := ParseFrame(n.nodeID, encoded); frame.Kind <= FrameRequests {
 		frame, _ = ReceiveFrame(nil, n.nodeID, nil, bytes.Clone(encoded), &protocol.Frame{})
+		n.sendMutex.Lock()
+		defer n.sendMutex.Unlock()
 		n.frameCounts[to]++
 		n.nodes[to].received = append(n.nodes[to].received, frame)
 	}
