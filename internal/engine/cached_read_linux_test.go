@@ -33,7 +33,9 @@ func TestReadInMemoryUsesOnlyThePageCache(t *testing.T) {
 		_, err := unix.Preadv2(int(file.Fd()), [][]byte{{0}}, 0, unix.RWF_NOWAIT)
 		return err
 	}
-	if errors.Is(readFirstByte(), unix.EOPNOTSUPP) {
+	var fileSystem unix.Statfs_t
+	requireNoError(t, unix.Statfs(directory, &fileSystem))
+	if errors.Is(readFirstByte(), unix.EOPNOTSUPP) && fileSystem.Type != unix.TMPFS_MAGIC {
 		t.Skip("the file system of the temporary directory does not support RWF_NOWAIT")
 	}
 

@@ -30,6 +30,8 @@ const (
 	maxTaskKeyCount = 32
 	// maxCachedKeyCount bounds the work that one iteration of the event loop does itself, per thread.
 	maxCachedKeyCount = 256
+	// A job counts as at least one key per cachedKeyDuration, because a chunk of a closed partition takes as long as ten keys to decompress.
+	cachedKeyDuration = 5 * time.Microsecond
 )
 
 // workerPool runs the jobs that may wait for the disk. Each kind has its own workers. The state
@@ -75,7 +77,15 @@ func (p *workerPool) queuePointJob(job replication.Job, keyCount int) {
 // runCachedJob runs a small job within the iteration if memory or the page cache answers it, which costs less than a
 // worker's wake-up. It is safe for concurrent use.
 func (p *workerPool) runCachedJob(job replication.Job, keyCount int) (isDone bool) {
-	return keyCount < maxTaskKeyCount && p.cachedKeyCount.Add(int64(keyCount)) <= int64(maxCachedKeyCount*getLoopThreadCount()) && p.executeInMemory(job)
+	if keyCount >= maxTaskKeyCount || p.cachedKeyCount.Add(int64(keyCount)) > int64(maxCachedKeyCount*getLoopThreadCount()) {
+		return false
+	}
+	startTime := time.Now()
+	isDone = p.executeInMemory(job)
+	if excessCount := int64(time.Since(startTime)/cachedKeyDuration) - int64(keyCount); excessCount > 0 {
+		p.cachedKeyCount.Add(excessCount)
+	}
+	return isDone
 }
 
 // executeInMemory reports whether it completed a point job without waiting for the disk.
