@@ -51,9 +51,10 @@ func (s *definitionSource) configureEngine(options *Options) {
 }
 
 func generateIndexedValue(random *rand.Rand, field string) string {
-	if field == "time" || field == "weight" {
+	switch field {
+	case "time", "weight":
 		return fmt.Sprint(random.IntN(map[string]int{"time": 200, "weight": 5}[field]) - 2)
-	} else if field == "depot" {
+	case "depot":
 		return []string{`""`, `"a"`, `"a\u0000"`, `"ab"`, `"b"`}[random.IntN(5)]
 	}
 	return fmt.Sprintf(`"o%d"`, random.IntN(60))

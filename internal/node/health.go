@@ -62,7 +62,8 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	// The other jobs may take any time, so they count only while a single read is overdue too.
 	isReadOverdue = isReadOverdue || s.health.reads.hasReadSince(overdueTime) &&
 		(workers.scans.hasTaskSince(overdueTime) || workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime) ||
-			workers.queries.hasTaskSince(overdueTime) || workers.largeQueries.hasTaskSince(overdueTime))
+			workers.queries.hasTaskSince(overdueTime) || workers.largeQueries.hasTaskSince(overdueTime) ||
+			s.indexedReader.small.hasTaskSince(overdueTime) || s.indexedReader.large.hasTaskSince(overdueTime))
 	return &protocol.NodeHealth{
 		IsDiskStalled:       isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:          s.health.isDiskFull.Load(),

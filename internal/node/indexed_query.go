@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -19,14 +20,48 @@ const (
 	// The interval between two checks of the barrier grows with the wait.
 	minBarrierPollInterval = 200 * time.Microsecond
 	barrierPollDivisor     = 4
+	// maxIndexedQueueTime refuses a read whose sender would repeat it before its result arrived. An overloaded node
+	// would otherwise execute only reads that nobody waits for.
+	maxIndexedQueueTime = 500 * time.Millisecond
+	// coresPerIndexedWorker bounds the share of the CPU that any number of these reads take from the main job.
+	coresPerIndexedWorker = 4
 )
 
-// confirmOtherShards sets the job's Scope, and reports whether it has done so at once. Otherwise it submits the job again.
-func (p *workerPool) confirmOtherShards(job *replication.ReadJob) (isConfirmed bool) {
-	numbers, ownShard := query.DecodeOtherShards(job.Read.Query.Encoded), p.engine.GetShard(job.Copy)
-	index := p.states.GetState().FindIndexByShard(ownShard)
-	if job.Scope = (&replication.ReadScope{Copies: []protocol.CopyID{job.Copy}, OmittedShardNumbers: numbers}); len(numbers) == 0 || index == nil {
-		return true
+// processCoreCount reads GOMAXPROCS before the node adapts it to the load.
+var processCoreCount = runtime.GOMAXPROCS(0)
+
+// indexedReader executes reads of secondary indexes. They can take far longer than a search of one routing value, and
+// so have their own workers.
+type indexedReader struct {
+	environment
+	engine       *engine.Engine
+	small, large *workQueue
+}
+
+func newIndexedReader(env environment, engine *engine.Engine) *indexedReader {
+	r := &indexedReader{environment: env, engine: engine}
+	r.small, r.large = newWorkQueue(env, max(1, processCoreCount/coresPerIndexedWorker), r.executeRead), newWorkQueue(env, maxLargeQueryWorkers, r.executeRead)
+	return r
+}
+
+// startRead does not block. A large read has been confirmed as a small one.
+func (r *indexedReader) startRead(job *replication.ReadJob) {
+	if job.IsScan {
+		r.large.submit(job)
+		return
+	}
+	r.tasks.Go(func() {
+		job.Scope = r.confirmShards(job, time.Duration(getUptime(time.Now())))
+		r.small.submit(job)
+	})
+}
+
+func (r *indexedReader) confirmShards(job *replication.ReadJob, startTime time.Duration) *replication.ReadScope {
+	numbers, ownShard := query.DecodeOtherShards(job.Read.Query.Encoded), r.engine.GetShard(job.Copy)
+	scope, index := &replication.ReadScope{Copies: []protocol.CopyID{job.Copy}, StartTime: startTime}, r.states.GetState().FindIndexByShard(ownShard)
+	if len(numbers) == 0 || index == nil {
+		scope.OmittedShardNumbers = numbers
+		return scope
 	}
 	// Numbers cannot reach another index than the one that the sender's grants were checked for.
 	var shardIDs []protocol.ShardID
@@ -35,23 +70,19 @@ func (p *workerPool) confirmOtherShards(job *replication.ReadJob) (isConfirmed b
 			shardIDs = append(shardIDs, id)
 		}
 	}
-	p.tasks.Go(func() {
-		readable := p.waitForReadableCopies(shardIDs)
-		job.Scope.OmittedShardNumbers = nil
-		for _, id := range shardIDs {
-			if len(readable) > 0 && readable[0].Shard == id {
-				job.Scope.Copies, readable = append(job.Scope.Copies, readable[0].Copy), readable[1:]
-			} else {
-				job.Scope.OmittedShardNumbers = append(job.Scope.OmittedShardNumbers, uint32(id-index.FirstShardId))
-			}
+	readable := r.waitForReadableCopies(shardIDs)
+	for _, id := range shardIDs {
+		if len(readable) > 0 && readable[0].Shard == id {
+			scope.Copies, readable = append(scope.Copies, readable[0].Copy), readable[1:]
+		} else {
+			scope.OmittedShardNumbers = append(scope.OmittedShardNumbers, uint32(id-index.FirstShardId))
 		}
-		p.queries.submit(job)
-	})
-	return false
+	}
+	return scope
 }
 
 // waitForReadableCopies returns nil after barrierTimeout.
-func (p *workerPool) waitForReadableCopies(shardIDs []protocol.ShardID) []replication.ReadableCopy {
+func (r *indexedReader) waitForReadableCopies(shardIDs []protocol.ShardID) []replication.ReadableCopy {
 	type answer struct {
 		barrierID   uint64
 		readable    []replication.ReadableCopy
@@ -60,7 +91,7 @@ func (p *workerPool) waitForReadableCopies(shardIDs []protocol.ShardID) []replic
 	var last answer
 	for startTime := time.Now(); ; {
 		barrierID := last.barrierID
-		last = queryPlane(p.inbox, func(plane *dataplane.Plane) (next answer) {
+		last = queryPlane(r.inbox, func(plane *dataplane.Plane) (next answer) {
 			if next.barrierID = barrierID; barrierID == 0 {
 				next.barrierID = plane.Copies.GetNextBarrierID()
 			}
@@ -68,14 +99,20 @@ func (p *workerPool) waitForReadableCopies(shardIDs []protocol.ShardID) []replic
 			return next
 		})
 		elapsed := time.Since(startTime)
-		if last.isConfirmed || elapsed >= barrierTimeout || !p.tasks.sleepUnlessClosed(max(minBarrierPollInterval, elapsed/barrierPollDivisor)) {
+		if last.isConfirmed || elapsed >= barrierTimeout || !r.tasks.sleepUnlessClosed(max(minBarrierPollInterval, elapsed/barrierPollDivisor)) {
 			return last.readable
 		}
 	}
 }
 
-func (p *workerPool) executeIndexedQuery(job *replication.ReadJob) (protocol.ReadResult, error) {
-	return p.engine.ExecuteIndexedQuery(&engine.IndexedQuery{
-		Read: job.Read, Copies: job.Scope.Copies, OmittedShardNumbers: job.Scope.OmittedShardNumbers, IsBounded: !job.IsScan,
+func (r *indexedReader) executeRead(job replication.Job) (isDone bool) {
+	read := job.(*replication.ReadJob)
+	if read.HasFailed = !read.IsScan && time.Duration(getUptime(time.Now()))-read.Scope.StartTime > maxIndexedQueueTime; read.HasFailed {
+		return true
+	}
+	result, err := r.engine.ExecuteIndexedQuery(&engine.IndexedQuery{
+		Read: read.Read, Copies: read.Scope.Copies, OmittedShardNumbers: read.Scope.OmittedShardNumbers, IsBounded: !read.IsScan,
 	})
+	r.finishQuery(read, result, err)
+	return true
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/engine"
 )
@@ -16,20 +17,18 @@ const (
 // executeQuery gives a small query its result at once. A large one comes back as a scan, and then waits only for other large ones.
 func (p *workerPool) executeQuery(job replication.Job) (isDone bool) {
 	readJob := job.(*replication.ReadJob)
-	var err error
-	switch {
-	case readJob.Read.Routing == "" && readJob.Scope == nil && !p.confirmOtherShards(readJob):
-		return false
-	case readJob.Read.Routing == "":
-		readJob.Result, err = p.executeIndexedQuery(readJob)
-	case readJob.IsScan:
-		readJob.Result, err = p.engine.Read(readJob.Copy, readJob.Read)
-	default:
-		readJob.Result, err = p.engine.ReadBounded(readJob.Copy, readJob.Read)
+	read := p.engine.ReadBounded
+	if readJob.IsScan {
+		read = p.engine.Read
 	}
-	readJob.HasFailed, readJob.NeedsScan = err != nil, errors.Is(err, engine.ErrNeedsScan)
-	if result := readJob.Result.Query; result != nil {
-		p.options.Recorder.ObserveQuery(result.MalformedCount)
-	}
+	result, err := read(readJob.Copy, readJob.Read)
+	p.finishQuery(readJob, result, err)
 	return true
+}
+
+func (e *environment) finishQuery(job *replication.ReadJob, result protocol.ReadResult, err error) {
+	job.Result, job.HasFailed, job.NeedsScan = result, err != nil, errors.Is(err, engine.ErrNeedsScan)
+	if result.Query != nil {
+		e.options.Recorder.ObserveQuery(result.Query.MalformedCount)
+	}
 }

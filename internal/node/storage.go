@@ -51,9 +51,10 @@ type storage struct {
 	// openedLog is log for the engine's goroutines, which can flush and merge before the log is open.
 	openedLog atomic.Pointer[wal.Log]
 
-	definitions definitionCache
-	quarantine  *quarantineService
-	savedStates *stateStore
+	definitions   definitionCache
+	indexedReader *indexedReader
+	quarantine    *quarantineService
+	savedStates   *stateStore
 	// acceptedState may be ahead of the published state while it is being saved.
 	acceptedState atomic.Pointer[cluster.State]
 	// isLogRangeRecorded keeps later states from waiting for the log's disk.
@@ -98,6 +99,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	if err != nil {
 		return nil, nil, err
 	}
+	s.indexedReader = newIndexedReader(env, s.engine)
 	s.workers = newWorkerPool(env, s.engine, s.log)
 	host := hostClient{env.inbox}
 	s.recovery = recovery.NewService(recovery.Options{

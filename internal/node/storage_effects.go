@@ -120,6 +120,8 @@ func (s *storage) StartLookup(job *replication.LookupJob) {
 
 func (s *storage) StartRead(job *replication.ReadJob) {
 	switch {
+	case job.Read.Query != nil && job.Read.Routing == "":
+		s.indexedReader.startRead(job)
 	case job.Read.Query != nil && job.IsScan:
 		s.workers.largeQueries.submit(job)
 	case job.Read.Query != nil:

@@ -1,6 +1,10 @@
 package replication
 
-import "syncset/internal/core/protocol"
+import (
+	"time"
+
+	"syncset/internal/core/protocol"
+)
 
 // ReadableCopy is a primary that may answer a read without a round of its own.
 type ReadableCopy struct {
@@ -12,6 +16,8 @@ type ReadableCopy struct {
 type ReadScope struct {
 	Copies              []protocol.CopyID
 	OmittedShardNumbers []uint32
+	// StartTime is when the driver got the read, on its own clock.
+	StartTime time.Duration
 }
 
 // wholeShardRead depends on every entry.

@@ -42,9 +42,13 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 		template: protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
 	}
 	result.shardCount = countShards(reads)
-	maxReadCount := maxQueryRoundReadCount
-	allReads := reads
+	maxReadCount, allReads := maxQueryRoundReadCount, reads
+	var release func()
 	if r.isIndexed {
+		if release, err = h.indexedSearches.admitSearch(call.GetDeadline()); err != nil {
+			return result, err
+		}
+		defer release()
 		r.groups, maxReadCount = h.newShardGroups(s.fieldQuery, len(reads)), maxIndexedRoundReadCount
 		reads = r.groups.groupReads(slices.Clone(reads))
 	}
@@ -67,6 +71,7 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 		}
 	}
 	if r.groups.isTotalIncomplete(r.merger.TotalCount) {
+		release()
 		r.budget.shrinkTo(0)
 		r.hasUnevenMatches = true
 		return h.executeQueryRounds(call, s, allReads, false, needsSource)
