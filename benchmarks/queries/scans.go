@@ -42,12 +42,12 @@ func getEvent(number int) string {
 
 func appendScan(output []byte, number int) []byte {
 	start := len(output)
-	output = fmt.Appendf(output, `{"order_reference":"O%x","depot":"D%d","time":%d,"event":%q,"details":{`,
-		mixBits(getParcel(number)), getDepot(number), firstTime+max(number, 0)*timeStep, getEvent(number))
+	output = fmt.Appendf(output, `{"depot":"D%d","time":%d,"event":%q,"details":{`, getDepot(number), firstTime+max(number, 0)*timeStep, getEvent(number))
 	for random, i := rand.NewPCG(uint64(number), 2), 0; len(output)-start < *documentSize; i++ {
 		output = fmt.Appendf(output, `"reading_%d":"conveyor %d passed checkpoint %x",`, i, i, uint16(random.Uint64()))
 	}
-	return append(output, `"end":true}}`+"\n"...)
+	// An indexed field comes last, so that the extraction cannot end early.
+	return fmt.Appendf(output, `"end":true},"order_reference":"O%x"}`+"\n", mixBits(getParcel(number)))
 }
 
 // listDepotScans returns the ascending numbers of each depot's scans.

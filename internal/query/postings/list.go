@@ -26,12 +26,16 @@ type listEntry struct {
 
 const listEntrySize = 24
 
-// Add copies a posting.
-func (l *List) Add(key, value []byte) {
+func abbreviateKey(key []byte) uint64 {
 	var head [8]byte
 	copy(head[:], key[PrefixSize:])
+	return binary.BigEndian.Uint64(head[:])
+}
+
+// Add copies a posting.
+func (l *List) Add(key, value []byte) {
 	l.entries = append(l.entries, listEntry{
-		id: uint64(GetID(key)), abbreviation: binary.BigEndian.Uint64(head[:]),
+		id: uint64(GetID(key)), abbreviation: abbreviateKey(key),
 		offset: uint32(len(l.data)), keySize: uint16(len(key)), valueSize: uint16(len(value)),
 	})
 	l.data = append(append(l.data, key...), value...)
@@ -89,16 +93,38 @@ func MergeLists(left, right *List) *List {
 	return merged
 }
 
-// ScanRange visits a sorted list's postings from start to before end, or in the reverse order.
+// listBound is a key of at least PrefixSize bytes, prepared for comparisons.
+type listBound struct {
+	key              []byte
+	id, abbreviation uint64
+}
+
+func newListBound(key []byte) listBound {
+	return listBound{key: key, id: uint64(GetID(key)), abbreviation: abbreviateKey(key)}
+}
+
+func (l *List) isBelow(index int, bound *listBound) bool {
+	switch entry := &l.entries[index]; {
+	case entry.id != bound.id:
+		return entry.id < bound.id
+	case entry.abbreviation != bound.abbreviation:
+		return entry.abbreviation < bound.abbreviation
+	default:
+		return bytes.Compare(l.getKey(entry), bound.key) < 0
+	}
+}
+
+// ScanRange visits a sorted list's postings from start to before end, or in the reverse order. Both have a definition's prefix.
 func (l *List) ScanRange(start, end []byte, isReverse bool, visit Visitor) {
-	countBelow := func(bound []byte) int {
-		return sort.Search(len(l.entries), func(i int) bool { return bytes.Compare(l.getKey(&l.entries[i]), bound) >= 0 })
+	lower, upper := newListBound(start), newListBound(end)
+	countBelow := func(bound *listBound) int {
+		return sort.Search(len(l.entries), func(i int) bool { return !l.isBelow(i, bound) })
 	}
 	if isReverse {
-		for i := countBelow(end) - 1; i >= 0 && bytes.Compare(l.getKey(&l.entries[i]), start) >= 0 && visit(l.GetPosting(i)); i-- {
+		for i := countBelow(&upper) - 1; i >= 0 && !l.isBelow(i, &lower) && visit(l.GetPosting(i)); i-- {
 		}
 		return
 	}
-	for i := countBelow(start); i < len(l.entries) && bytes.Compare(l.getKey(&l.entries[i]), end) < 0 && visit(l.GetPosting(i)); i++ {
+	for i := countBelow(&lower); i < len(l.entries) && l.isBelow(i, &upper) && visit(l.GetPosting(i)); i++ {
 	}
 }

@@ -50,7 +50,7 @@ func IsPostingKey[Text ~string | ~[]byte](key Text) bool {
 	return len(key) > PrefixSize && key[0] == 0 && key[1] == 0
 }
 
-// GetID requires IsPostingKey.
+// GetID requires at least PrefixSize bytes.
 func GetID(key []byte) ID {
 	return ID(binary.BigEndian.Uint64(key[2:]))
 }
