@@ -65,7 +65,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")
-	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection (default: 1/512 of the disk, at least 1GiB, and at most half of the memory)")
+	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection (default: 1/256 of the disk, at least 1GiB, and at most half of the memory)")
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
 	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy (default: 1/400 of the disk, at least 2GiB)")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")

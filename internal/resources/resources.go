@@ -20,8 +20,8 @@ func GetDescriptorLimit() int {
 const (
 	// baseMemoryBudget suffices for a process with little or no data.
 	baseMemoryBudget = 1 << 30
-	// With a budget of 1/diskSizeDivisor of its disk, a full node keeps its routing filters in memory. See journal/full-nodes-port.md.
-	diskSizeDivisor = 512
+	// With a budget of 1/diskSizeDivisor of its disk, a full node keeps its routing filters in memory, even with small documents. See journal/memory-budget.md.
+	diskSizeDivisor = 256
 )
 
 // GetDefaultMemoryBudget returns the budget of a process whose disk has diskSize bytes. It rises above 1 GiB with the disk, up to half of the memory

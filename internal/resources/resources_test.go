@@ -18,7 +18,7 @@ func TestDefaultMemoryBudgetFollowsTheDiskWithinTheMemory(t *testing.T) {
 		{0, memlimit.Limit(64 << 30), 1 << 30},
 		{16 << 40, memlimit.Limit(2 << 30), 1 << 30},
 		{256 << 30, noLimit, 1 << 30},
-		{2 << 40, noLimit, 4 << 30},
+		{2 << 40, noLimit, 8 << 30},
 		{16 << 40, noLimit, 16 << 30},
 		{16 << 40, memlimit.Limit(16 << 30), 8 << 30},
 		{16 << 40, memlimit.Limit(1 << 30), 768 << 20},
