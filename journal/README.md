@@ -113,6 +113,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [How many threads a node runs](thread-count.md)
 - [A smaller node](smaller-node.md)
 - [The cost of reads, and the missed targets](read-cost.md)
+- [Pages of long histories](history-pages.md), [lookups in cold partitions](cold-reads.md) and [memory beyond the budget](memory-budget.md)
 - [One scheduler with fair shares](fair-scheduler.md)
 - [Flow control: wait before refusing](flow-control.md)
 - [Overload, bulk pacing and false verdicts](overload.md)

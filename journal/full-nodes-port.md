@@ -21,4 +21,4 @@ The first port took half of the machine's memory, as `79917b8` did. **That was w
 because the node now admitted requests for a budget of 62 GiB. Any user with several small nodes on one host would have seen the same.
 
 What needs memory is the data. By [the sizing arithmetic](full-nodes.md#the-basis-of-the-sizing-guide), a full disk of 11 TB needs a budget of 13.5 GiB, which is 1/760 of it.
-So the default is 1/512 of the disk, at least the earlier 1 GiB, and at most half of the memory. Nothing changes below 512 GiB.
+So the default is 1/512 of the disk, at least the earlier 1 GiB, and at most half of the memory. Nothing changes below 512 GiB. [Later measurements](memory-budget.md#full-nodes) doubled it.
