@@ -97,14 +97,15 @@ func newImportCommand() *cobra.Command {
 
 func newExportCommand() *cobra.Command {
 	var options transfer.Options
-	var outputPath string
+	var outputPath, cursorPath string
 	command := &cobra.Command{
 		Use:   "export --index INDEX",
 		Short: "Write the documents of an index as JSON Lines, with their ids, routing and versions",
 		Long: "Write the documents of an index as JSON Lines, with their ids, routing and versions.\n" +
 			"The output file appears only once it is complete. Writes can continue meanwhile, but the export is then not one snapshot.",
-		Example: "  syncset export --index scans --output scans.jsonl.gz",
-		Args:    cobra.NoArgs,
+		Example: "  syncset export --index scans --output scans.jsonl.gz\n" +
+			"  syncset export --from-opensearch --url http://opensearch:9200 --index scans --slice 3/64 --cursor-file 3.cursor --output 3.jsonl.gz",
+		Args: cobra.NoArgs,
 		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
 			if err := config.ApplySourcesToFlag(command.Flags(), "from-opensearch"); err != nil {
 				return err
@@ -115,6 +116,12 @@ func newExportCommand() *cobra.Command {
 			return command.Root().PersistentPreRunE(command, arguments)
 		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if !options.IsOpenSearch && (options.Slice.Count > 0 || options.Query != "" || command.Flags().Changed("cursor-file")) {
+				return errors.New("--slice, --query and --cursor-file need --from-opensearch")
+			}
+			if cursorPath != "" && outputPath == standardStreamPath {
+				return errors.New("--cursor-file needs --output FILE, because the reader of a stream could lose lines that the cursor has passed")
+			}
 			var documentCount int
 			ctx := command.Context()
 			if !signal.Ignored(syscall.SIGHUP) { // A closed terminal must not leave output that looks complete. nohup keeps its effect.
@@ -125,9 +132,12 @@ func newExportCommand() *cobra.Command {
 			if outputPath != standardStreamPath || !term.IsTerminal(int(os.Stdout.Fd())) {
 				options.Progress = getProgressTerminal()
 			}
-			if outputPath == standardStreamPath {
+			switch {
+			case outputPath == standardStreamPath:
 				documentCount, err = transfer.Export(ctx, options, command.OutOrStdout())
-			} else {
+			case cursorPath != "" && options.IsOpenSearch:
+				documentCount, err = transfer.ExportResumable(ctx, options, outputPath, cursorPath)
+			default:
 				documentCount, err = transfer.ExportFile(ctx, options, outputPath)
 			}
 			if err == nil {
@@ -138,6 +148,8 @@ func newExportCommand() *cobra.Command {
 	}
 	options.AddFlags(command.Flags())
 	command.Flags().BoolVar(&options.IsOpenSearch, "from-opensearch", false, "--url is an OpenSearch cluster, to which the variables of --url, --user, --password and --ca-file do not apply")
+	options.AddSelectionFlags(command.Flags())
+	command.Flags().StringVar(&cursorPath, "cursor-file", "", "`file` that records the progress of an export from OpenSearch, so that repeating the command continues it")
 	command.Flags().StringVarP(&outputPath, "output", "o", standardStreamPath, "output `file`, gzip-compressed if its name ends in .gz; - is standard output")
 	requireFlags(command, "index")
 	return command

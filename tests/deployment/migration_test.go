@@ -63,8 +63,8 @@ func fillOpenSearch(t *testing.T, url string) {
 	testutil.RequireNoError(t, response.CheckStatus())
 }
 
-// TestMigrationGuide follows docs/migration.md. $SYNCSET_OPENSEARCH_URL replaces the mock by a disposable server.
-func TestMigrationGuide(t *testing.T) {
+// TestScrollExportKeepsVersions imports beside live writes. $SYNCSET_OPENSEARCH_URL replaces the mock by a disposable server.
+func TestScrollExportKeepsVersions(t *testing.T) {
 	sourceURL, path := os.Getenv("SYNCSET_OPENSEARCH_URL"), filepath.Join(t.TempDir(), "scans.jsonl.gz")
 	if sourceURL != "" {
 		fillOpenSearch(t, sourceURL)

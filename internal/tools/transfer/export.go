@@ -51,6 +51,9 @@ func Export(ctx context.Context, options Options, output io.Writer) (documentCou
 			_, _ = io.WriteString(output, incompleteMarker+"\n") // The first error is the one to report.
 		}
 	}()
+	if err := validateQuery(options.Query); err != nil {
+		return 0, err
+	}
 	opened, err := openSession(ctx, options)
 	if err != nil {
 		return 0, err
@@ -59,22 +62,26 @@ func Export(ctx context.Context, options Options, output io.Writer) (documentCou
 	e := &exporter{session: opened}
 	e.pageDocumentCount.Store(maxPageDocumentCount)
 	var expectedCount int64
-	if options.Progress != nil {
+	if options.Progress != nil && options.Slice.Count == 0 && options.Query == "" {
 		expectedCount = e.estimateDocumentCount(ctx)
 	}
 	bar := newProgressBar(options.Progress, expectedCount, progressbar.OptionSetDescription("documents"))
 	defer bar.Close()
-	readDocuments := e.readShards
-	if options.IsOpenSearch {
-		readDocuments = e.readScroll
-	}
-	err = readDocuments(ctx, func(lines []byte) error {
+	writeLines := func(lines []byte) error {
 		lineCount := bytes.Count(lines, []byte{'\n'})
 		documentCount += lineCount
 		_ = bar.Add(lineCount) // It fails if the index has grown past expectedCount.
 		_, err := output.Write(lines)
 		return err
-	})
+	}
+	switch {
+	case !options.IsOpenSearch:
+		err = e.readShards(ctx, writeLines)
+	case options.Slice.Count > 0:
+		err = e.readSlice(ctx, options, writeLines)
+	default:
+		err = e.readScroll(ctx, options.Query, writeLines)
+	}
 	return documentCount, err
 }
 

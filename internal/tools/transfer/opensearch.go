@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,13 +15,13 @@ import (
 const (
 	scrollLifetime = "10m"
 	// scrollQuery asks for the versions, which hits omit by default.
-	scrollQuery = `{"size":1000,"sort":["_doc"],"version":true,"track_total_hits":true}`
+	scrollQuery = `{"size":1000,"sort":["_doc"],"version":true,"track_total_hits":true,"query":%s}`
 )
 
 // readScroll calls handleLines with each page of hits of an OpenSearch cluster. It retries nothing,
 // because a repeated scroll request skips a page.
-func (e *exporter) readScroll(ctx context.Context, handleLines func([]byte) error) error {
-	path, body := "/"+e.escapedIndex+"/_search?scroll="+scrollLifetime, []byte(scrollQuery)
+func (e *exporter) readScroll(ctx context.Context, query string, handleLines func([]byte) error) error {
+	path, body := "/"+e.escapedIndex+"/_search?scroll="+scrollLifetime, fmt.Appendf(nil, scrollQuery, cmp.Or(query, `{"match_all":{}}`))
 	for hitCount, expectedCount := int64(0), int64(0); ; {
 		response, err := e.sendRequest(ctx, http.MethodPost, path, body)
 		if err != nil {

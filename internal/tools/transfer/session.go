@@ -36,6 +36,9 @@ type Options struct {
 	RetryTimeout time.Duration
 	// IsOpenSearch makes Export read from an OpenSearch cluster.
 	IsOpenSearch bool
+	// Slice and Query, a JSON object or "", select documents of OpenSearch.
+	Slice Slice
+	Query string
 	// Progress, unless nil, is the terminal that shows a progress bar.
 	Progress io.Writer
 }
@@ -45,6 +48,12 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	o.Client.AddFlags(flags)
 	flags.StringVar(&o.Index, "index", "", "name of the index (required)")
 	flags.DurationVar(&o.RetryTimeout, "retry-timeout", 2*time.Minute, "how long to retry while the cluster is unavailable or overloaded")
+}
+
+// AddSelectionFlags registers the flags of Slice and Query.
+func (o *Options) AddSelectionFlags(flags *pflag.FlagSet) {
+	flags.Var(&o.Slice, "slice", "read one of several disjoint parts of OpenSearch's documents, such as 3/64; the numbers may start at 0 or at 1")
+	flags.StringVar(&o.Query, "query", "", "read only the documents of OpenSearch that match this `JSON` query")
 }
 
 // session sends the requests of one transfer.

@@ -1,0 +1,282 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/timeutil"
+	"syncset/internal/tools/client"
+)
+
+// recheckCount is how often a difference must be seen again. A document that is written often can differ at any one time.
+const recheckCount = 3
+
+// CompareOptions describes a comparison of an index with its source in OpenSearch.
+type CompareOptions struct {
+	// Options has the syncset cluster and index. Its Slice and Query select the documents.
+	Options
+	OpenSearch      client.Options
+	OpenSearchIndex string
+	// SettleTime is how long a document may differ, because a dual write reaches one cluster before the other.
+	SettleTime time.Duration
+	// OnDifference is called for each document that still differs then.
+	OnDifference func(Difference) error
+}
+
+// documentKey identifies a document. Routing is empty if it has no explicit routing value.
+type documentKey struct {
+	ID      string `json:"_id"`
+	Routing string `json:"routing,omitempty"`
+}
+
+// Difference describes one document. A version is zero where the document is missing.
+type Difference struct {
+	// Kind is missing_in_syncset, missing_in_opensearch, version or source.
+	Kind              string `json:"difference"`
+	ID                string `json:"_id"`
+	Routing           string `json:"_routing,omitempty"`
+	OpenSearchVersion uint64 `json:"opensearch_version,omitempty"`
+	SyncsetVersion    uint64 `json:"syncset_version,omitempty"`
+}
+
+// CompareResult counts the documents that were read from each cluster, and those that differ.
+type CompareResult struct {
+	OpenSearchCount, SyncsetCount, DifferenceCount int
+}
+
+// suspects are documents that have differed at every check so far.
+type suspects struct {
+	keys       []documentKey
+	dueTime    time.Time
+	checkCount int
+}
+
+type comparison struct {
+	options CompareOptions
+	source  *sliceReader
+	target  *exporter
+	// queue is ordered by dueTime.
+	queue  []suspects
+	result CompareResult
+}
+
+// Compare looks up each document of OpenSearch in syncset, and each one of syncset in OpenSearch. Both may take writes meanwhile.
+func Compare(ctx context.Context, options CompareOptions) (_ CompareResult, err error) {
+	if err := validateQuery(options.Query); err != nil {
+		return CompareResult{}, err
+	}
+	target, err := openSession(ctx, options.Options)
+	if err != nil {
+		return CompareResult{}, err
+	}
+	defer target.client.Close()
+	source, err := openSession(ctx, Options{Client: options.OpenSearch, Index: cmp.Or(options.OpenSearchIndex, options.Index), RetryTimeout: options.RetryTimeout})
+	if err != nil {
+		return CompareResult{}, fmt.Errorf("--opensearch-url: %w", err)
+	}
+	defer source.client.Close()
+	c := &comparison{options: options, target: &exporter{session: target}}
+	c.target.pageDocumentCount.Store(blockSize)
+	if c.source, err = newSliceReader(ctx, source, options.Options); err != nil {
+		return CompareResult{}, fmt.Errorf("--opensearch-url: %w", err)
+	}
+	// This sets the shard count, and fails early if the index is missing.
+	if err = c.target.readChunk(ctx, 0, "").err; err == nil {
+		err = c.source.readAll(ctx, func(hits []gjson.Result) error { return c.compareHits(ctx, hits) })
+	}
+	for shard := int(c.source.slice.Number); err == nil && shard < c.target.shardCount; shard += int(c.source.slice.Count) {
+		err = c.findExtraDocuments(ctx, shard)
+	}
+	for err == nil && len(c.queue) > 0 {
+		if !timeutil.SleepFor(ctx, time.Until(c.queue[0].dueTime)) {
+			return c.result, context.Cause(ctx)
+		}
+		err = c.recheckDueSuspects(ctx)
+	}
+	return c.result, err
+}
+
+// getDocumentKey copies the texts, so that a queued key does not retain the response that it came from.
+func getDocumentKey(document gjson.Result) documentKey {
+	return documentKey{strings.Clone(document.Get("_id").String()), strings.Clone(document.Get("_routing").String())}
+}
+
+func (c *comparison) compareHits(ctx context.Context, hits []gjson.Result) error {
+	keys := make([]documentKey, len(hits))
+	for i, hit := range hits {
+		if keys[i] = getDocumentKey(hit); !hit.Get("_source").IsObject() {
+			return fmt.Errorf("document %s of OpenSearch has no _source", hit.Get("_id").Raw)
+		}
+	}
+	stored, err := fetchDocuments(ctx, c.target.session, c.target.escapedIndex, keys, true)
+	if err != nil {
+		return err
+	}
+	c.result.OpenSearchCount += len(hits)
+	return c.addSuspects(ctx, selectKeys(keys, func(i int) bool { return classifyDifference(hits[i], stored[i]) != "" }))
+}
+
+// findExtraDocuments checks only existence, because compareHits covers the content of the documents that both clusters have.
+func (c *comparison) findExtraDocuments(ctx context.Context, shard int) error {
+	for after, isLast := "", false; !isLast; {
+		current := c.target.readChunk(ctx, shard, after)
+		if current.err != nil {
+			return fmt.Errorf("read shard %d: %w", shard, current.err)
+		}
+		after, isLast = current.after, current.after == ""
+		var allKeys []documentKey
+		for line := range bytes.Lines(current.lines) {
+			allKeys = append(allKeys, getDocumentKey(gjson.ParseBytes(line)))
+		}
+		for keys := range slices.Chunk(allKeys, blockSize) {
+			originals, err := c.fetchOriginals(ctx, keys, false)
+			if err == nil {
+				err = c.addSuspects(ctx, selectKeys(keys, func(i int) bool { return !originals[i].Exists() }))
+			}
+			if c.result.SyncsetCount += len(keys); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func selectKeys(keys []documentKey, isSelected func(position int) bool) (selected []documentKey) {
+	for i, key := range keys {
+		if isSelected(i) {
+			selected = append(selected, key)
+		}
+	}
+	return selected
+}
+
+// addSuspects queues keys that have differed once, and performs the checks that are due.
+func (c *comparison) addSuspects(ctx context.Context, keys []documentKey) error {
+	c.queueSuspects(keys, 0)
+	return c.recheckDueSuspects(ctx)
+}
+
+func (c *comparison) queueSuspects(keys []documentKey, checkCount int) {
+	if len(keys) > 0 {
+		c.queue = append(c.queue, suspects{keys, time.Now().Add(c.options.SettleTime / recheckCount), checkCount})
+	}
+}
+
+func (c *comparison) recheckDueSuspects(ctx context.Context) error {
+	for len(c.queue) > 0 && !time.Now().Before(c.queue[0].dueTime) {
+		due := c.queue[0]
+		c.queue = c.queue[1:]
+		originals, err := c.fetchOriginals(ctx, due.keys, true)
+		if err != nil {
+			return err
+		}
+		stored, err := fetchDocuments(ctx, c.target.session, c.target.escapedIndex, due.keys, true)
+		if err != nil {
+			return err
+		}
+		var remaining []documentKey
+		for i, key := range due.keys {
+			switch kind := classifyDifference(originals[i], stored[i]); {
+			case kind == "":
+			case due.checkCount+1 < recheckCount:
+				remaining = append(remaining, key)
+			default:
+				c.result.DifferenceCount++
+				if err := c.options.OnDifference(Difference{kind, key.ID, key.Routing, originals[i].Get("_version").Uint(), stored[i].Get("_version").Uint()}); err != nil {
+					return err
+				}
+			}
+		}
+		c.queueSuspects(remaining, due.checkCount+1)
+	}
+	return nil
+}
+
+// classifyDifference returns a Difference.Kind, or "". It ignores the whitespace that an export removes.
+func classifyDifference(original, stored gjson.Result) string {
+	switch {
+	case !original.Exists() && !stored.Exists():
+		return ""
+	case !stored.Exists():
+		return "missing_in_syncset"
+	case !original.Exists():
+		return "missing_in_opensearch"
+	case original.Get("_version").Raw != stored.Get("_version").Raw:
+		return "version"
+	}
+	originalSource, storedSource := jsontext.Value(original.Get("_source").Raw), jsontext.Value(stored.Get("_source").Raw)
+	if bytes.Equal(originalSource, storedSource) || originalSource.Compact() == nil && storedSource.Compact() == nil && bytes.Equal(originalSource, storedSource) {
+		return ""
+	}
+	return "source"
+}
+
+// fetchOriginals reads from every index of OpenSearch. The highest version wins, as in an import, and then the later index.
+func (c *comparison) fetchOriginals(ctx context.Context, keys []documentKey, includesSource bool) ([]gjson.Result, error) {
+	originals := make([]gjson.Result, len(keys))
+	for _, index := range c.source.indices {
+		documents, err := fetchDocuments(ctx, c.source.session, url.PathEscape(index.name), keys, includesSource)
+		if err != nil {
+			return nil, fmt.Errorf("--opensearch-url: %w", err)
+		}
+		for i, document := range documents {
+			if document.Exists() && document.Get("_version").Uint() >= originals[i].Get("_version").Uint() {
+				originals[i] = document
+			}
+		}
+	}
+	return originals, nil
+}
+
+// fetchDocuments returns the current document of each key, or the zero value. It halves a request whose result is too large.
+func fetchDocuments(ctx context.Context, from *session, escapedIndex string, keys []documentKey, includesSource bool) (documents []gjson.Result, err error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	body, _ := json.Marshal(map[string]any{"docs": keys})
+	err = from.retryOperation(ctx, func() error {
+		response, err := from.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/%s/_mget?_source=%t", escapedIndex, includesSource), body)
+		if err == nil {
+			documents, err = parseDocuments(response.Body, keys)
+		}
+		return err
+	})
+	if status := client.GetStatusCode(err); len(keys) == 1 || status != http.StatusBadRequest && status != http.StatusRequestEntityTooLarge {
+		return documents, err
+	}
+	if documents, err = fetchDocuments(ctx, from, escapedIndex, keys[:len(keys)/2], includesSource); err != nil {
+		return nil, err
+	}
+	remaining, err := fetchDocuments(ctx, from, escapedIndex, keys[len(keys)/2:], includesSource)
+	return append(documents, remaining...), err
+}
+
+func parseDocuments(body []byte, keys []documentKey) ([]gjson.Result, error) {
+	documents := gjson.GetBytes(body, "docs").Array()
+	if len(documents) != len(keys) {
+		return nil, fmt.Errorf("_mget returned %d documents, expected %d", len(documents), len(keys))
+	}
+	for i, document := range documents {
+		if document.Get("found").Bool() {
+			// OpenSearch also finds a document by another routing value of the same shard.
+			if cmp.Or(document.Get("_routing").String(), keys[i].ID) == cmp.Or(keys[i].Routing, keys[i].ID) {
+				continue
+			}
+		} else if failure := document.Get("error"); failure.Exists() && failure.Get("type").Str != "routing_missing_exception" {
+			return nil, fmt.Errorf("_mget failed for document %q: %.300s", keys[i].ID, failure.Raw)
+		}
+		documents[i] = gjson.Result{}
+	}
+	return documents, nil
+}
