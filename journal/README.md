@@ -97,6 +97,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Gateways](gateway.md)
 - [Grants in a gateway's certificate](gateway-grants.md)
 - [Import, export and real clients](import-export.md)
+- [Sliced exports from OpenSearch](sliced-export.md)
+- [Aliases and write blocks](aliases.md)
 - [The primary merges salvaged records](record-merge.md)
 - [Authentication and TLS](security.md)
 - [Credentials for 20,000 scanners](scanner-credentials.md)

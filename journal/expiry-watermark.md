@@ -10,7 +10,7 @@ That took a barrier per expiry, a validity period that grew on slow links, a rec
 
 1. **A due expiry is never revoked.** A raise or removal of the retention first stores the highest due stamp in `Index.expiry_watermark_ns`. The highest expired stamp of a state is the larger of that watermark and the stamp that its clock makes due.
    It never decreases, so a primary acts on whatever state it has.
-2. **The change waits instead of the reads.** It sends `ActionAwaitExpiry` to each shard. A primary completes that once it has the state, and has committed its no-op and the expiry. After the timeout the answer is `"acknowledged": false`.
+2. **The change waits instead of the reads.** It sends `ActionAwaitState` to each shard. A primary completes that once it has the state, and has committed its no-op and the expiry. After the timeout the answer is `"acknowledged": false`.
 3. **A late stamp is raised above the watermark.** Otherwise a barrier's reply from before the change could expire documents after the acknowledgement.
 
 The committed no-op excludes another member's hidden expiry, whatever stamps the primary has. Every later primary is promoted by a later state.

@@ -44,6 +44,10 @@ func TestBackupExamples(t *testing.T) {
 	checkExamples(t, startCluster(t), "../../docs/backup.md")
 }
 
+func TestAliasExamples(t *testing.T) {
+	checkExamples(t, startCluster(t), "../../docs/aliases.md")
+}
+
 func readPage(t *testing.T, path string) string {
 	page, err := os.ReadFile(path)
 	if err != nil {

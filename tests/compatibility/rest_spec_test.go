@@ -190,7 +190,7 @@ var excludedFeatures = []struct {
 }{
 	{"deliberate difference: a write is visible without a refresh", regexp.MustCompile(`refresh_interval":"?-1|"realtime":false`)},
 	{"deliberate difference: mappings are not enforced", regexp.MustCompile(`"_source":\{"enabled":false|"type":"nested"|"dynamic":"strict`)},
-	{"unsupported feature: aliases", regexp.MustCompile(`"aliases":\{"`)},
+	{"unsupported feature: filters and routing in aliases", regexp.MustCompile(`"aliases":\{"[^}]*(filter|routing)":`)},
 	{"unsupported feature: scripts", regexp.MustCompile(`"script(_fields)?\\?":`)},
 	{"unsupported feature: ingest pipelines", regexp.MustCompile(`pipeline\\?":`)},
 	{"unsupported feature: aggregations", regexp.MustCompile(`"agg(regation)?s":`)},

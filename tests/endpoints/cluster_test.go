@@ -2,7 +2,6 @@ package endpoints
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -41,18 +40,15 @@ var constantAnswers = []struct{ requestLine, outcome, path, expected string }{
 	{"POST /_snapshot/backups/_cleanup", "200", "", "deleted_bytes"},
 }
 
-// clusterScenario changes a cluster setting, a second repository, the drain of a node, aliases and blocks, and reads the diagnostics.
+// clusterScenario changes a cluster setting, a second repository and the drain of a node, and reads the diagnostics.
 type clusterScenario struct {
 	setting, repository register
-	blocks              *blockScenario
-	aliases             *aliasScenario
 }
 
 // newClusterScenario first stores the setting, which forbids writes to create the indices named manual-*.
 func newClusterScenario(w *worker, roundNumber int) *clusterScenario {
 	s := &clusterScenario{setting: register{name: "action.auto_create_index"}, repository: register{name: fmt.Sprint("repository-", roundNumber)}}
 	s.putSetting(w)
-	s.blocks, s.aliases = newBlockScenario(roundNumber), newAliasScenario(w, roundNumber)
 	return s
 }
 
@@ -67,11 +63,11 @@ func (s *clusterScenario) listWorkloads() []workload {
 			}
 		})
 	}
-	return slices.Concat(s.blocks.listWorkloads(), s.aliases.listWorkloads(), []workload{
+	return []workload{
 		{2, 30 * time.Millisecond, checks},
 		{2, 60 * time.Millisecond, []action{s.putSetting, s.getSetting, s.putRepository, s.getRepository, s.deleteRepository}},
 		{1, 200 * time.Millisecond, []action{drainNode, sendOperatorCommands}},
-	})
+	}
 }
 
 func (s *clusterScenario) putSetting(w *worker) {
@@ -135,6 +131,4 @@ func (s *clusterScenario) finishRound(w *worker) {
 	s.deleteRepository(w)
 	s.setting.assertLinearizable(w.t)
 	s.repository.assertLinearizable(w.t)
-	s.blocks.finishRound(w)
-	s.aliases.finishRound(w)
 }

@@ -16,7 +16,7 @@ func init() {
 		{name: "confirm a fence on a primary that lacks its state", patches: []patch{{retentionSource, "p.manager.state.Version < writes[0].Version || ", ""}}},
 		{name: "confirm a fence before the earlier writes commit", patches: []patch{
 			{"replication/evaluation.go", "batch.writes, batch.commitSeqNo = nil, p.log.getLast().SeqNo",
-				"if batch.writes[0].Action != protocol.ActionAwaitExpiry { batch.commitSeqNo = p.log.getLast().SeqNo }\nbatch.writes = nil"},
+				"if batch.writes[0].Action != protocol.ActionAwaitState { batch.commitSeqNo = p.log.getLast().SeqNo }\nbatch.writes = nil"},
 		}},
 		{name: "skip the fence of a shard whose primary is down", patches: []patch{
 			{"cluster/fence.go", "shard.GetPrimaryCopyId() != 0", "shard != nil && s.FindPrimaryNode(shard).GetIsAlive()"},

@@ -13,7 +13,7 @@ var retentionMutations = []mutation{
 	}},
 	{name: "acknowledge a longer retention before the no-op commits", scenario: "retention_watermark_after_unreplicated_expiry", patches: []patch{
 		{retentionSource, " || p.retention.needsExpiryCheck)", ")"},
-		{writeSource, "\tcase attempt.Read != nil:", `case attempt.Read == nil && attempt.Writes[0].Action == protocol.ActionAwaitExpiry:
+		{writeSource, "\tcase attempt.Read != nil:", `case attempt.Read == nil && attempt.Writes[0].Action == protocol.ActionAwaitState:
 			m.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptCompleted, WriteResults: []protocol.WriteResult{{Outcome: protocol.OutcomeOK}}})
 		case attempt.Read != nil:`},
 	}},

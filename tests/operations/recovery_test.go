@@ -55,7 +55,8 @@ func TestRecoverClusterUnderLoad(t *testing.T) {
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/_cluster/settings", `{"persistent":{"action.auto_create_index":"false"}}`)
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["daily-*"]}`)
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/_syncset/users/tracker", `{"password":"a long test password","grants":["read:scans"]}`)
-	paths := []string{"/_cluster/settings", "/_index_template/daily", "/_syncset/users", "/_all/_settings"}
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/archive", `{"aliases":{"history":{}},"settings":{"number_of_shards":1,"blocks.write":true}}`)
+	paths := []string{"/_cluster/settings", "/_alias", "/_index_template/daily", "/_syncset/users", "/_all/_settings"}
 	var expectedBodies []string
 	for _, path := range paths {
 		expectedBodies = append(expectedBodies, string(c.RequireStatus(http.StatusOK, http.MethodGet, path, "")))
@@ -65,6 +66,7 @@ func TestRecoverClusterUnderLoad(t *testing.T) {
 		c.RequireNoError(runOnControllers("recover-cluster", "--timeout", testcluster.WaitTimeout.String()))
 		c.RequireProgress()
 		c.RequireGreen()
+		c.RequireStatus(http.StatusForbidden, http.MethodPut, "/history/_doc/1?timeout=60s", "{}")
 		for i, path := range paths {
 			if body := string(c.RequireStatus(http.StatusOK, http.MethodGet, path, "")); body != expectedBodies[i] {
 				t.Errorf("%s is %s, expected %s", path, body, expectedBodies[i])

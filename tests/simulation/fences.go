@@ -68,7 +68,7 @@ func (w *world) applyAliasOrFence(p *nodeProcess, index *protocol.Index, request
 	case w.drawBool(0.25):
 		confirmed := fence{index, p.state.Version, w.checker.getEpoch(p, request.Shard), p.state.GetRecoveryID()}
 		if slices.Contains(p.state.ListServingShards(index), request.Shard) {
-			writes := []protocol.Write{{Action: protocol.ActionAwaitExpiry, Version: p.state.Version}}
+			writes := []protocol.Write{{Action: protocol.ActionAwaitState, Version: p.state.Version}}
 			w.startOperation(p, protocol.Request{Shard: request.Shard, Writes: writes}, 3*time.Second).requestedFence = confirmed
 		} else {
 			w.recordFence(request.Shard, confirmed)

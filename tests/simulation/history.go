@@ -22,7 +22,7 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
-	// awaitedPeriodIndex is the latest of checker.retentionPeriods for whose start an ActionAwaitExpiry has completed.
+	// awaitedPeriodIndex is the latest of checker.retentionPeriods for whose start an ActionAwaitState has completed.
 	awaitedPeriodIndex int
 	// acknowledgedSeqNo is the highest in a write's result, and acknowledgedTerm
 	// the highest term that has released such a result.

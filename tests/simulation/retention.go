@@ -96,7 +96,7 @@ func (c *checker) commitExpiry(history *shardHistory, entry *protocol.Entry) {
 
 // startExpiryWait does what a change of the retention does before it is acknowledged. p must have the latest state.
 func (w *world) startExpiryWait(p *nodeProcess, shard protocol.ShardID, timeout time.Duration) *operation {
-	writes := []protocol.Write{{Action: protocol.ActionAwaitExpiry, Version: p.state.Version}}
+	writes := []protocol.Write{{Action: protocol.ActionAwaitState, Version: p.state.Version}}
 	periodIndex := len(w.checker.retentionPeriods) - 1
 	started := w.startOperation(p, protocol.Request{Shard: shard, Writes: writes}, timeout)
 	started.periodIndex = periodIndex
@@ -105,7 +105,7 @@ func (w *world) startExpiryWait(p *nodeProcess, shard protocol.ShardID, timeout 
 
 // recordExpiryWait reports whether completed is from startExpiryWait.
 func (c *checker) recordExpiryWait(history *shardHistory, completed *operation) bool {
-	if len(completed.writes) == 0 || completed.writes[0].write.Action != protocol.ActionAwaitExpiry {
+	if len(completed.writes) == 0 || completed.writes[0].write.Action != protocol.ActionAwaitState {
 		return false
 	}
 	if completed.request.WriteResults[0].Outcome == protocol.OutcomeOK {

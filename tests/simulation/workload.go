@@ -40,9 +40,9 @@ type operation struct {
 	isComplete bool
 	// epoch is from checker.getEpoch.
 	epoch int
-	// periodIndex is the last of checker.retentionPeriods when an ActionAwaitExpiry started.
+	// periodIndex is the last of checker.retentionPeriods when an ActionAwaitState started.
 	periodIndex int
-	// precedingFence was in force at the start. requestedFence is what an ActionAwaitExpiry confirms, if anything.
+	// precedingFence was in force at the start. requestedFence is what an ActionAwaitState confirms, if anything.
 	precedingFence, requestedFence fence
 }
 

@@ -49,9 +49,14 @@ func (s *State) GetOpenIndex(name string) *protocol.Index {
 }
 
 // ListAliasIndices returns the open indices that have the alias, in name order. It scans all indices.
-func (s *State) ListAliasIndices(alias string) (indices []*protocol.Index) {
+func (s *State) ListAliasIndices(alias string) []*protocol.Index {
+	return s.selectIndices(func(index *protocol.Index) bool { return index.Deletion == nil && index.FindAlias(alias) != nil })
+}
+
+// selectIndices returns the indices that satisfy isSelected, in name order.
+func (s *State) selectIndices(isSelected func(*protocol.Index) bool) (indices []*protocol.Index) {
 	for _, index := range s.Indices {
-		if index.Deletion == nil && index.FindAlias(alias) != nil {
+		if isSelected(index) {
 			indices = append(indices, index)
 		}
 	}
@@ -61,14 +66,10 @@ func (s *State) ListAliasIndices(alias string) (indices []*protocol.Index) {
 
 // GroupIndicesByAlias returns the result of ListAliasIndices for every alias.
 func (s *State) GroupIndicesByAlias() map[string][]*protocol.Index {
-	return groupByAlias(s.Indices)
-}
-
-func groupByAlias(indices map[string]*protocol.Index) map[string][]*protocol.Index {
 	groups := map[string][]*protocol.Index{}
-	for _, index := range listRecords(indices) {
-		for i := 0; i < len(index.Aliases) && index.Deletion == nil; i++ {
-			groups[index.Aliases[i].Name] = append(groups[index.Aliases[i].Name], index)
+	for _, index := range s.selectIndices(func(index *protocol.Index) bool { return index.Deletion == nil && len(index.Aliases) > 0 }) {
+		for _, alias := range index.Aliases {
+			groups[alias.Name] = append(groups[alias.Name], index)
 		}
 	}
 	return groups
@@ -93,6 +94,11 @@ func (s *State) CheckAliases(replacements []*protocol.Index) error {
 		next.Indices[index.Name] = index
 	}
 	groups, aliasCount := next.GroupIndicesByAlias(), 0
+	for _, index := range replacements {
+		if s.Indices[index.Name] == nil && len(groups[index.Name]) > 0 {
+			return &AliasError{IndexHasAliasName, fmt.Sprintf("Invalid index name [%s], an alias has that name", index.Name)}
+		}
+	}
 	for _, alias := range slices.Sorted(maps.Keys(groups)) {
 		var writeIndexNames []string
 		for _, index := range groups[alias] {
@@ -101,8 +107,6 @@ func (s *State) CheckAliases(replacements []*protocol.Index) error {
 			}
 		}
 		switch {
-		case next.GetOpenIndex(alias) != nil && s.GetOpenIndex(alias) == nil:
-			return &AliasError{IndexHasAliasName, fmt.Sprintf("Invalid index name [%s], an alias has that name", alias)}
 		case next.GetOpenIndex(alias) != nil:
 			return &AliasError{AliasHasIndexName, fmt.Sprintf("Invalid alias name [%s], an index has that name", alias)}
 		case len(writeIndexNames) > 1:
@@ -136,11 +140,7 @@ func (s *State) GetAliasScope(replacements []*protocol.Index) (scope AliasScope)
 		return scope
 	}
 	scope.Aliases = slices.Compact(slices.Sorted(slices.Values(scope.Aliases)))
-	for _, index := range listRecords(s.Indices) {
-		if index.Deletion == nil && len(scope.listAliasesOf(index)) > 0 {
-			scope.Indices = append(scope.Indices, index)
-		}
-	}
+	scope.Indices = s.selectIndices(func(index *protocol.Index) bool { return index.Deletion == nil && len(scope.listAliasesOf(index)) > 0 })
 	return scope
 }
 
@@ -170,20 +170,23 @@ func (s *State) BuildReplacements(change *protocol.AliasChange) (replacements []
 	for name, index := range s.Indices {
 		namesByUUID[index.Uuid] = name
 	}
-	for i, request := range append(slices.Clone(change.GetIndices()), make([]*protocol.Index, len(change.GetDeletedIndexUuids()))...) {
-		uuid, deletion := request.GetUuid(), (*protocol.IndexDeletion)(nil)
-		if i >= len(change.Indices) {
-			uuid, deletion = change.DeletedIndexUuids[i-len(change.Indices)], &protocol.IndexDeletion{}
-		}
-		current := s.GetOpenIndex(namesByUUID[uuid])
-		if delete(namesByUUID, uuid); current == nil {
+	cloneIndex := func(uuid string) *protocol.Index {
+		defer delete(namesByUUID, uuid) // An index may be listed only once.
+		return proto.CloneOf(s.GetOpenIndex(namesByUUID[uuid]))
+	}
+	for _, request := range change.GetIndices() {
+		index := cloneIndex(request.GetUuid())
+		if index == nil {
 			return nil, false
 		}
-		index := proto.CloneOf(current)
-		if index.Deletion = deletion; deletion == nil {
-			index.Aliases = request.Aliases
+		index.Aliases, replacements = request.Aliases, append(replacements, index)
+	}
+	for _, uuid := range change.GetDeletedIndexUuids() {
+		index := cloneIndex(uuid)
+		if index == nil {
+			return nil, false
 		}
-		replacements = append(replacements, index)
+		index.Deletion, replacements = &protocol.IndexDeletion{}, append(replacements, index)
 	}
 	return replacements, true
 }
@@ -243,8 +246,8 @@ func (e *editor) confirmAliasFences(fences *protocol.AliasFences) *protocol.Chan
 // ListUnfencedIndices returns, in name order, the indices that may still serve a selected name with an earlier meaning.
 // Every name of an index that is being deleted has an earlier meaning.
 func (s *State) ListUnfencedIndices(isSelected func(name string) bool) []*protocol.Index {
-	return slices.DeleteFunc(listRecords(s.Indices), func(index *protocol.Index) bool {
-		hasSelectedName := isSelected(index.Name) || slices.ContainsFunc(index.Aliases, func(alias *protocol.Alias) bool { return isSelected(alias.Name) })
-		return !slices.ContainsFunc(index.UnfencedAliases, isSelected) && (index.Deletion == nil || !hasSelectedName)
+	return s.selectIndices(func(index *protocol.Index) bool {
+		return slices.ContainsFunc(index.UnfencedAliases, isSelected) || index.Deletion != nil &&
+			(isSelected(index.Name) || slices.ContainsFunc(index.Aliases, func(alias *protocol.Alias) bool { return isSelected(alias.Name) }))
 	})
 }

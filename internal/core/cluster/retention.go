@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// VersionExpiryWatermark is the cluster version that has Index.expiry_watermark_ns and protocol.ActionAwaitExpiry.
+	// VersionExpiryWatermark is the cluster version that has Index.expiry_watermark_ns and protocol.ActionAwaitState.
 	VersionExpiryWatermark = Version5
 	// VersionTimeMarks is the cluster version that has protocol.TimeMark.
 	VersionTimeMarks = Version5

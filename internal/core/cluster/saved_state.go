@@ -38,8 +38,11 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 			IsStandby(old) != IsStandby(index) || WasPromoted(old) != WasPromoted(index))
 		for number := uint64(0); (isUnsaved || wasRestoring || changesMinimum || changesFence) && number < uint64(index.Settings.ShardCount); number++ {
 			shard := s.GetShard(index.FirstShardId + number)
+			if changesFence && shard.ResolveHandoff().GetPrimary().GetNodeId() == node {
+				return true
+			}
 			for listed := range shard.IterateCopies {
-				if listed.NodeId == node && (isUnsaved || changesMinimum || changesFence || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
+				if listed.NodeId == node && (isUnsaved || changesMinimum || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
 					return true
 				}
 			}

@@ -20,7 +20,7 @@ func Evaluate(write *protocol.Write, current *protocol.Document, merges MergeCac
 		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationChecksum, Version: write.Version}, true
 	case protocol.ActionForceMerge:
 		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationForceMerge}, true
-	case protocol.ActionAwaitExpiry:
+	case protocol.ActionAwaitState:
 		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, entry, false
 	}
 	result = protocol.WriteResult{Position: current.Position, Version: current.Version}

@@ -1,7 +1,7 @@
 package protocol
 
 // A sender's state can be arbitrarily old, so the primary enforces write blocks and alias changes in its own state.
-// ActionAwaitExpiry proves that a shard does so; docs/protocol.md has the argument.
+// ActionAwaitState proves that a shard does so; docs/protocol.md has the argument.
 
 // IsAliasOutdated reports whether an alias of the index has changed since the state with aliasVersion, which is zero
 // for a request without an alias. x may be nil.

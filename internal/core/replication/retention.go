@@ -96,10 +96,10 @@ func getMaxPartitionSpan(index *protocol.Index) time.Duration {
 	return index.GetRetention()/partitionCount + index.GetRetention()/cluster.RetentionTickCount
 }
 
-// isExpiryPending reports whether writes has an ActionAwaitExpiry, and the expiries that it waits for may not all be in the log.
+// isExpiryPending reports whether writes has an ActionAwaitState, and the expiries that it waits for may not all be in the log.
 // Afterwards no stamp at or below the watermark is logged, so none of them can follow.
 func (p *primary) isExpiryPending(writes []protocol.Write) bool {
-	return len(writes) > 0 && writes[0].Action == protocol.ActionAwaitExpiry && (p.manager.state.Version < writes[0].Version || p.retention.needsExpiryCheck)
+	return len(writes) > 0 && writes[0].Action == protocol.ActionAwaitState && (p.manager.state.Version < writes[0].Version || p.retention.needsExpiryCheck)
 }
 
 // closeDuePartition closes the open partition once the clock has left the span that holds the last stamp.

@@ -264,9 +264,10 @@ func (b *Backend) Execute(requests []protocol.Request, _ time.Duration) error {
 			index := b.committed.FindIndexByShard(request.Shard)
 			for _, write := range request.Writes {
 				result := protocol.WriteResult{Outcome: index.CheckWrite(&write)}
-				if result.Outcome == protocol.OutcomeOK {
+				switch result.Outcome {
+				case protocol.OutcomeOK:
 					result = b.shards[request.Shard].executeWrite(&write, configuration)
-				} else if result.Outcome == protocol.OutcomeAliasChanged {
+				case protocol.OutcomeAliasChanged:
 					b.publishState()
 				}
 				request.WriteResults = append(request.WriteResults, result)

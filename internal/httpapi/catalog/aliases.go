@@ -89,7 +89,7 @@ func (c *IndexResolver) FindAliasedIndex(call *rest.Call, name string) (index *p
 		if err := call.Authorize(name); err != nil {
 			return nil, err
 		}
-		if index, err = c.FindIndex(name, call.GetDeadline()); !errors.Is(err, ErrAliasChanged) {
+		if index, err = c.FindUnresolvedName(name, call.GetDeadline()); !errors.Is(err, ErrAliasChanged) {
 			return index, err
 		}
 	}

@@ -112,7 +112,7 @@ func expandAlias(call *rest.Call, alias string, indices []*protocol.Index, isAcc
 	case call.GetBool("ignore_unavailable", false):
 		return nil, nil
 	default:
-		return nil, rest.NewArgumentError("[%s] is an alias, which is not accepted here; name its indices instead", alias)
+		return nil, newAliasRefusal(alias)
 	}
 }
 

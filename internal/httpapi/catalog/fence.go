@@ -16,7 +16,7 @@ const (
 	awaitRetryInterval   = 50 * time.Millisecond
 )
 
-// WaitForShards reports whether each shard has, by the deadline, completed a protocol.ActionAwaitExpiry for stateVersion
+// WaitForShards reports whether each shard has, by the deadline, completed a protocol.ActionAwaitState for stateVersion
 // or been deleted.
 func (c *IndexResolver) WaitForShards(shardIDs []protocol.ShardID, stateVersion uint64, deadline time.Time) bool {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
@@ -24,7 +24,7 @@ func (c *IndexResolver) WaitForShards(shardIDs []protocol.ShardID, stateVersion 
 	for len(shardIDs) > 0 {
 		requests := make([]protocol.Request, min(len(shardIDs), maxAwaitRequestCount))
 		for i := range requests {
-			requests[i] = protocol.Request{Shard: shardIDs[i], Writes: []protocol.Write{{Action: protocol.ActionAwaitExpiry, Version: stateVersion}}}
+			requests[i] = protocol.Request{Shard: shardIDs[i], Writes: []protocol.Write{{Action: protocol.ActionAwaitState, Version: stateVersion}}}
 		}
 		if c.Execute(requests, time.Until(deadline)) == nil && haveAllCompleted(requests) {
 			shardIDs = shardIDs[len(requests):]

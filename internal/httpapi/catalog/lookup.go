@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -14,6 +15,10 @@ import (
 func NewIndexNotFoundError(name, explanation string) *rest.Error {
 	return rest.NewError(http.StatusNotFound, "index_not_found_exception", "no such index [%s]%s", name, explanation).
 		AddDetail("index", name).AddDetail("resource.id", name).AddDetail("resource.type", "index_expression").AddDetail("index_uuid", "_na_")
+}
+
+func newAliasRefusal(alias string) error {
+	return rest.NewArgumentError("[%s] is an alias, which is not accepted here; name its indices instead", alias)
 }
 
 // GetOpenIndex returns the index in this node's state, or nil if it is missing or being deleted.
@@ -44,8 +49,17 @@ func (c *IndexResolver) fetchIndex(name string, deadline time.Time) (*protocol.I
 	return state.Indices[name], state, nil
 }
 
-// FindIndex returns the index, or a 404 once the control plane has confirmed that it is missing.
+// FindIndex returns the index, or a 404 once the control plane has confirmed that it is missing. It refuses an alias.
 func (c *IndexResolver) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
+	index, err := c.FindUnresolvedName(name, deadline)
+	if errors.Is(err, ErrAliasChanged) {
+		return nil, newAliasRefusal(name)
+	}
+	return index, err
+}
+
+// FindUnresolvedName is FindIndex for a caller that resolves aliases. It returns ErrAliasChanged if name proves to be one.
+func (c *IndexResolver) FindUnresolvedName(name string, deadline time.Time) (*protocol.Index, error) {
 	if err := checkExpressionSyntax(name); err != nil {
 		return nil, err
 	}

@@ -189,7 +189,7 @@ func (h *handlers) resolveTargets(targets []target, deadline time.Time) (isAlias
 		} else if target.index == nil && target.createsIndex {
 			target.index, target.err = h.catalog.EnsureIndex(target.name, deadline)
 		} else if target.index == nil {
-			target.index, target.err = h.catalog.FindIndex(target.name, deadline)
+			target.index, target.err = h.catalog.FindUnresolvedName(target.name, deadline)
 		}
 		isAliasChanged = isAliasChanged || errors.Is(target.err, catalog.ErrAliasChanged)
 	}

@@ -202,7 +202,7 @@ func (p *aliasPlan) applyAction(action *aliasAction) error {
 	if indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return index.Deletion != nil }); err != nil || len(indices) == 0 {
 		return cmp.Or(err, error(catalog.NewIndexNotFoundError(expression, "")))
 	}
-	hasMatch := action.kind != actionRemove || action.mustExist != nil
+	hasMatch := action.kind != actionRemove
 	for _, index := range indices {
 		if time.Now().After(p.call.GetDeadline()) {
 			return rest.NewError(http.StatusServiceUnavailable, "timeout_exception", "the alias actions were not evaluated within the timeout; nothing was applied")
@@ -216,11 +216,7 @@ func (p *aliasPlan) applyAction(action *aliasAction) error {
 				}
 			}
 		case actionRemove:
-			if p.removeAliases(index, action.aliases) {
-				hasMatch = true
-			} else if action.mustExist != nil && *action.mustExist {
-				p.requiredAliases = action.aliases
-			}
+			hasMatch = p.removeAliases(index, action) || hasMatch
 		default:
 			if err := cmp.Or(catalog.RequireNames(p.state, expression, "index"), p.state.CheckDeletion(index)); err != nil {
 				return rest.NewArgumentError("%s", rest.ToError(err).Reason)
@@ -242,11 +238,20 @@ func (p *aliasPlan) getAliases(index *protocol.Index) []*protocol.Alias {
 	return slices.Clone(index.Aliases)
 }
 
-// removeAliases matches only the aliases that index had before the request, as OpenSearch does.
-func (p *aliasPlan) removeAliases(index *protocol.Index, patterns []string) (hasMatch bool) {
-	for _, removed := range selectAliases(index, patterns) {
-		p.aliases[index.Name] = slices.DeleteFunc(p.getAliases(index), func(alias *protocol.Alias) bool { return alias.Name == removed.Name })
-		hasMatch = true
+// removeAliases matches the aliases that index had before the request, as OpenSearch does. With must_exist and no such
+// match, it takes the action's terms as names, and so also removes what an earlier action has added.
+func (p *aliasPlan) removeAliases(index *protocol.Index, action *aliasAction) (hasMatch bool) {
+	names := catalog.ListAliasNames(selectAliases(index, action.aliases))
+	if len(names) == 0 && action.mustExist != nil {
+		names = action.aliases
 	}
-	return hasMatch
+	for _, name := range names {
+		aliases := p.getAliases(index)
+		if position, exists := slices.BinarySearchFunc(aliases, name, protocol.CompareAliasName); exists {
+			p.aliases[index.Name] = slices.Delete(aliases, position, position+1)
+		} else if action.mustExist != nil && *action.mustExist {
+			p.requiredAliases = action.aliases
+		}
+	}
+	return len(names) > 0
 }

@@ -1,0 +1,36 @@
+package deployment
+
+import (
+	"net/http"
+	"testing"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/tools/devcluster"
+)
+
+func TestGatewayChangesOnlyTheAliasesWithinItsGrants(t *testing.T) {
+	c, dataDirectory := startClusterWithUsers(t, devcluster.Options{GatewayCount: 1}, "--grant", "admin:scans*")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/private/_alias/scans-private", "")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["scans-day-*"],"template":{"aliases":{"days":{}}}}`)
+	for _, request := range [][3]string{
+		{"PUT /scans/_alias/scans-current", "", `"acknowledged":true`},
+		{"PUT /scans-2", `{"aliases":{"scans-current":{"is_write_index":true}}}`, `"acknowledged":true`},
+		{"PUT /scans-current/_doc/1", "{}", `"_index":"scans-2"`},
+		{"POST /_aliases", `{"actions":[{"remove_index":{"index":"scans"}},{"add":{"index":"scans-2","alias":"scans"}}]}`, `"acknowledged":true`},
+		{"PUT /scans-private/_doc/1", "{}", "security_exception"},
+		{"PUT /scans-day-1/_doc/1", "{}", `"result":"created"`},
+		// The controller could create this index from its name, but that would drop the setting.
+		{"PUT /scans-day-2", `{"settings":{"number_of_shards":1}}`, "exceed the grants"},
+	} {
+		assertContains(t, sendAsUser(t, c.GetGateways()[0], dataDirectory, "scans-admin", request[0], request[1]), request[2])
+	}
+
+	g := startBareGateway(t, c, dataDirectory, "admin:scans*")
+	g.executeAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
+	state := g.state.Load()
+	for index, alias := range map[string]string{"scans-2": "scans-private", "scans-day-1": "other", "private": "scans-other"} {
+		replacement := &protocol.Index{Uuid: state.Indices[index].Uuid, Aliases: []*protocol.Alias{{Name: alias}}}
+		change := &protocol.AliasChange{Indices: []*protocol.Index{replacement}, BaseStateVersion: state.Version}
+		assertContains(t, g.executeAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}).ErrorReason, "exceeds the grants")
+	}
+}
