@@ -117,6 +117,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Repository {{ $labels.repository }} cannot be listed or cleaned up. Run `syncset status`."
+      - alert: SyncsetStandbyLagging
+        expr: max(syncset_cluster_standby_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A standby index is over a minute behind its source. Run `syncset status`."
       - alert: SyncsetSlowWrites
         expr: histogram_quantile(0.99, sum by (le) (rate(syncset_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 10m

@@ -100,6 +100,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Sliced exports from OpenSearch](sliced-export.md)
 - [Aliases and write blocks](aliases.md)
 - [The primary merges salvaged records](record-merge.md)
+- [The standby site](standby.md)
 - [Authentication and TLS](security.md)
 - [Credentials for 20,000 scanners](scanner-credentials.md)
 - [Revoked users, passwords and the log of changes](revoked-logins.md)

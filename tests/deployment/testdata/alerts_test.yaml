@@ -66,3 +66,13 @@ tests:
         alertname: SyncsetBackupOverdue
         exp_alerts:
           - {exp_labels: {policy: nightly, severity: page}, exp_annotations: {summary: "Policy nightly has no complete snapshot within its time limit. Run `syncset status`."}}
+  - name: no replicator runs
+    interval: 1m
+    input_series:
+      - {series: 'syncset_cluster_standby_lag_seconds{instance="a"}', values: 0+60x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: SyncsetStandbyLagging, exp_alerts: []}
+      - eval_time: 4m
+        alertname: SyncsetStandbyLagging
+        exp_alerts:
+          - {exp_labels: {severity: page}, exp_annotations: {summary: "A standby index is over a minute behind its source. Run `syncset status`."}}

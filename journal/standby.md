@@ -1,0 +1,46 @@
+# The standby site
+
+## Problem
+
+Scanners drop a scan once it is acknowledged. In a trial, the loss of a site took 2,958 of 13,529 acknowledged scans, with a snapshot every 20 s.
+
+Commit `79917b8`, which was never released, had a replicator of the change feed. Its journal (`git show 79917b8:journal/standby-position.md`, and `standby-api.md`, `standby-replicator.md` and
+`review-of-the-standby.md` there) has the options for what stayed: a page is an atomic group that ends with the position, a promotion takes two commits, and the lag is measured on the primary's clock.
+That code had five faults.
+
+| Fault | Fix | Test |
+|---|---|---|
+| After the source returned to disk images, the standby mixed two histories | The position has the source's term with its whole id, and each page of the feed has the lineage. The cursor's own 16 bits would miss one fork in 65,536 | `TestStandbyStopsAfterTheWholeSourceReturnsToDiskImages`. The model gives all terms one fingerprint |
+| `--recover-tail` overwrote a later write, because the higher version won | The tail is an import of salvaged lines, and no version decides | `TestStandbyRecoversEachKeysLastUnsentChange` |
+| A document of 15 MiB got a 413 on a budget of 128 MiB | A page may overdraw the budget, as a read of one document may | `TestStandbyCopiesTheLargestDocumentsOnASmallMemoryBudget` |
+| The routes read the body before authorization | They authorize the URL | `TestRoutesAuthorizeBeforeTheyReadTheBody` |
+| Users and settings were not replicated | See below | `TestUsersAndSettingsFollowAFailoverAndAFailback` |
+
+## Decisions
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a merge knows that a record was replicated | The shard's position is the origin of every record before it. Pages cost nothing more, and a salvage of the old site's disks merges too | An origin in each record, which has 40 to 350 bytes. A condition and a route of the tail's own, as before: they had their own rules, and the wrong one |
+| A state that both sites have written | A conflict, which `import --prefer-higher-version` resolves | A prefix of ids for which the higher version wins. It undid forced versions |
+| The fence of a mode | That of write blocks, followed by a plain read | A read that waits for a state version, which needed state in each primary |
+| The order of metadata | The standby refuses a read that began before its latest change of metadata | The source's state version, which a recovery can lower. A digest of the standby's users, which returns to an earlier value after a creation and a deletion |
+| Whose users they are | Each replicated user names its owner | A mirror of all users, with which a wrong `--to` would delete a cluster's users, and two clusters that follow each other would restore each other's deleted ones |
+| A user that is revoked during a failover | The first copy back takes over the old site's users that are unchanged since the last copy from it | Tombstones of users. Taking over all, which deletes the users that the old site has got since |
+| Where metadata travels | A second loop that polls two digests every 500 ms | The feed, which is per shard, and readable with `read` |
+
+## What the tests found
+
+- The model has 1,500 seeds, and reports no violation. It detects all 14 mutations of `tests/mutation/standby_test.go`. It has one shard per site and no failover of the standby, which `tests/standby` covers on real processes.
+  The simulator of `tests/simulation` has no standby.
+- By reading: a source can shorten the retention of a protected index in three requests. A standby that saw only the result refused it forever. It now turns the protection off first.
+- The check of `79917b8` expected the higher version to win in a tail. It now expects every later write to stay, and the other to be listed. It also fails if a reported lag is too low, which it only printed.
+- The test of disk images had restored only a node, which the control plane now detects. It restores the controller too.
+
+## Limits
+
+- A tail is merged key by key, so a reader can see a part of an atomic group meanwhile.
+- The lag does not cover users, settings and aliases. A replicator that cannot store them exits, except for a conflict of aliases.
+- A user that is deleted at the source before the first copy stays on a standby that had restored it from a snapshot, so the manual restores no users.
+- A change that the promoted site refuses, such as a document beyond its memory budget, is saved among the conflicts.

@@ -1,0 +1,255 @@
+package standby
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
+	"syncset/internal/tools/client"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+const (
+	sliceShardCount    = 375
+	sliceRoundTripTime = 80 * time.Millisecond
+	probeInterval      = 20 * time.Millisecond
+	// caughtUpLagMs ends a catch-up.
+	caughtUpLagMs = 1000
+)
+
+var (
+	loadFraction     = flag.Float64("load-fraction", 1, "share of the slice's load in BenchmarkSlice")
+	phaseDuration    = flag.Duration("phase", 10*time.Second, "duration of each of its measurements and outages")
+	standbyDirectory = flag.String("standby-directory", "", "directory on another device than the source's for the standby's data")
+)
+
+// sliceSites are two secure clusters of three nodes. The replicator runs at the standby's site.
+type sliceSites struct {
+	b                          *testing.B
+	source, standby            *testcluster.Cluster
+	sourceClient, targetClient *client.Client
+	replicateArguments         []string
+	replicator                 *devcluster.Process
+}
+
+// probe is an acknowledged write, and lag the time from its acknowledgement until the standby returned it, or zero.
+type probe struct {
+	path                string
+	acknowledgementTime time.Time
+	lag                 time.Duration
+}
+
+func startSecureSite(t testing.TB, options devcluster.Options) (*testcluster.Cluster, client.Options) {
+	options = testcluster.Prepare(t, options)
+	if err := options.EnableSecurity(); err != nil {
+		t.Fatal(err)
+	}
+	return testcluster.Start(t, options), options.Client
+}
+
+func joinURLs(cluster *testcluster.Cluster) string {
+	var urls []string
+	for _, node := range cluster.GetNodes() {
+		urls = append(urls, node.URL)
+	}
+	return strings.Join(urls, ",")
+}
+
+func listLoginFlags(prefix string, options client.Options) []string {
+	return []string{prefix + "user=" + options.Username, prefix + "password=" + options.Password, prefix + "ca-file=" + options.CAFile}
+}
+
+func (s *sliceSites) newProcess(name string, arguments ...string) *devcluster.Process {
+	process := devcluster.NewProcess(devcluster.Spec{Name: name}, append([]string{testcluster.GetExecutable(s.b)}, arguments...), filepath.Join(s.b.TempDir(), name))
+	s.b.Cleanup(process.Kill)
+	return process
+}
+
+func (s *sliceSites) sumCPUSeconds(processes ...*devcluster.Process) (total float64) {
+	for _, process := range processes {
+		if process.GetPID() != 0 {
+			seconds, err := process.GetCPUSeconds()
+			s.source.RequireNoError(err)
+			total += seconds
+		}
+	}
+	return total
+}
+
+// countSourceEntries sums the seq_nos of the source's shards.
+func (s *sliceSites) countSourceEntries() (count float64) {
+	var page struct{ Cursor string }
+	s.source.RequireNoError(s.sourceClient.SendJSON(s.b.Context(), http.MethodPost, "/_syncset/changes/scans?start=now", struct{}{}, &page))
+	token, err := protocol.DecodeTokenText(page.Cursor)
+	s.source.RequireNoError(err)
+	for _, shard := range token.Shards {
+		count += float64(shard.AfterSeqNo)
+	}
+	return count
+}
+
+// runProbes writes to the source until ctx ends. With pollTimeout, it then waits that long for each write at the standby.
+func (s *sliceSites) runProbes(ctx context.Context, pollTimeout time.Duration) (probes []probe) {
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for ticker := time.NewTicker(probeInterval); ctx.Err() == nil; <-ticker.C {
+		group.Go(func() {
+			p := probe{path: fmt.Sprint("/scans/_doc/probe-", lastToken.Add(1))}
+			if s.sourceClient.SendJSON(s.b.Context(), http.MethodPut, p.path, struct{}{}, nil) != nil {
+				return
+			}
+			for p.acknowledgementTime = time.Now(); p.lag == 0 && time.Since(p.acknowledgementTime) < pollTimeout; time.Sleep(probeInterval) {
+				if s.isOnStandby(p.path) {
+					p.lag = time.Since(p.acknowledgementTime)
+				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			probes = append(probes, p)
+		})
+	}
+	group.Wait()
+	return probes
+}
+
+func (s *sliceSites) isOnStandby(path string) bool {
+	return s.targetClient.SendJSON(s.b.Context(), http.MethodGet, path, nil, nil) == nil
+}
+
+// measurePhase returns the source's CPU seconds per entry.
+func (s *sliceSites) measurePhase(name string) float64 {
+	ctx, cancel := context.WithTimeout(s.b.Context(), *phaseDuration)
+	defer cancel()
+	var probes []probe
+	var group sync.WaitGroup
+	const pollTimeout = 30 * time.Second
+	if s.replicator.GetPID() != 0 {
+		group.Go(func() { probes = s.runProbes(ctx, pollTimeout) })
+	}
+	readCounters := func() [4]float64 {
+		return [4]float64{s.countSourceEntries(), s.sumCPUSeconds(s.source.GetProcesses()...), s.sumCPUSeconds(s.standby.GetProcesses()...), s.sumCPUSeconds(s.replicator)}
+	}
+	before, startTime := readCounters(), time.Now()
+	<-ctx.Done()
+	rates := readCounters()
+	for i := range rates {
+		rates[i] = (rates[i] - before[i]) / time.Since(startTime).Seconds()
+	}
+	group.Wait()
+	fmt.Printf("%s: %.0f writes/s, %.1f us each; cores: source %.2f, standby %.2f, replicator %.2f", name, rates[0], 1e6*rates[1]/rates[0], rates[1], rates[2], rates[3])
+	var lags []time.Duration
+	for _, p := range probes {
+		if p.lag == 0 {
+			p.lag = pollTimeout
+		}
+		lags = append(lags, p.lag)
+	}
+	if slices.Sort(lags); len(lags) > 0 {
+		fmt.Printf("; lag of %d probes, ms: p50 %d, p99 %d, max %d", len(lags), lags[len(lags)/2].Milliseconds(), lags[len(lags)*99/100].Milliseconds(), lags[len(lags)-1].Milliseconds())
+	}
+	fmt.Println()
+	return rates[1] / rates[0]
+}
+
+// measureCatchUp counts the start of the replicator, and the writes that arrive meanwhile.
+func (s *sliceSites) measureCatchUp(copiedEntryCount float64) {
+	startTime := time.Now()
+	s.source.RequireNoError(s.replicator.Start())
+	for lagMs := int64(caughtUpLagMs); lagMs >= caughtUpLagMs; time.Sleep(100 * time.Millisecond) {
+		s.source.RequireNoError(s.replicator.TakeExitError())
+		if time.Since(startTime) > 6**phaseDuration {
+			s.b.Fatalf("the lag is still %d ms:\n%s", lagMs, s.replicator.ReadLogTail())
+		}
+		if response, err := s.targetClient.Send(s.b.Context(), http.MethodGet, "/_syncset/standby/scans?filter_path=lag_ms", nil); err == nil && response.CheckStatus() == nil {
+			lagMs = gjson.GetBytes(response.Body, "lag_ms").Int()
+		}
+	}
+	duration, entryCount := time.Since(startTime).Seconds(), s.countSourceEntries()-copiedEntryCount
+	fmt.Printf("catch-up: %.0f writes in %.1f s, %.0f/s\n", entryCount, duration, entryCount/duration)
+}
+
+func (s *sliceSites) measureFailover(generators []*devcluster.Process, promoteArguments []string) {
+	ctx, cancel := context.WithCancel(s.b.Context())
+	var probes []probe
+	var group sync.WaitGroup
+	group.Go(func() { probes = s.runProbes(ctx, 0) })
+	timeutil.SleepFor(ctx, 3*time.Second)
+	lossTime := time.Now()
+	devcluster.KillAll(s.source.GetProcesses()...)
+	cancel()
+	_, err := testcluster.RunCommand(s.b, promoteArguments...)
+	s.source.RequireNoError(err)
+	for i := range 30 {
+		s.standby.RequireStatus(http.StatusCreated, http.MethodPut, fmt.Sprint("/scans/_doc/later-", i), "{}")
+	}
+	promotionDuration := time.Since(lossTime)
+	devcluster.KillAll(generators...)
+	group.Wait()
+	probes = slices.DeleteFunc(probes, func(p probe) bool { return s.isOnStandby(p.path) })
+	var lostPeriod time.Duration
+	for _, p := range probes {
+		lostPeriod = max(lostPeriod, lossTime.Sub(p.acknowledgementTime))
+	}
+	fmt.Printf("failover: 30 writes acknowledged %d ms after the loss; lacks %d probes, of the last %d ms\n", promotionDuration.Milliseconds(), len(probes), lostPeriod.Milliseconds())
+
+	s.source.RequireNoError(devcluster.StartAll(s.source.GetProcesses()...))
+	startTime := time.Now()
+	output, err := testcluster.RunCommand(s.b, append(s.replicateArguments, "--recover-tail", "--conflict-file", filepath.Join(s.b.TempDir(), "conflicts.jsonl"))...)
+	s.source.RequireNoError(err)
+	countDocuments := func(cluster *testcluster.Cluster) int64 {
+		return gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_count", ""), "count").Int()
+	}
+	fmt.Printf("tail: %.1f s with the restart: %s", time.Since(startTime).Seconds(), output)
+	if expected, actual := countDocuments(s.source)+30, countDocuments(s.standby); actual != expected || slices.ContainsFunc(probes, func(p probe) bool { return !s.isOnStandby(p.path) }) {
+		s.b.Errorf("the promoted site has %d documents, expected %d with all probes", actual, expected)
+	}
+}
+
+// BenchmarkSlice replicates the slice's load over a distance of 80 ms, and then loses the source. Phases without and with
+// the replicator alternate, and each outage is followed by a catch-up.
+func BenchmarkSlice(b *testing.B) {
+	options := devcluster.Options{NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--memory-budget=2GiB"}}
+	source, sourceLogin := startSecureSite(b, options)
+	if *standbyDirectory != "" {
+		options.DataDirectory = filepath.Join(*standbyDirectory, fmt.Sprint("standby-", os.Getpid()))
+		b.Cleanup(func() { _ = os.RemoveAll(options.DataDirectory) })
+	}
+	standby, standbyLogin := startSecureSite(b, options)
+	s := &sliceSites{b: b, source: source, standby: standby, sourceClient: source.RequireClient(), targetClient: standby.RequireClient()}
+	s.replicateArguments = slices.Concat([]string{"replicate", "--index=scans", "--from", startDelayProxies(b, source, sliceRoundTripTime), "--to", joinURLs(standby)},
+		listLoginFlags("--from-", sourceLogin), listLoginFlags("--to-", standbyLogin))
+	s.replicator = s.newProcess("replicator", s.replicateArguments...)
+	source.RequireIndex("scans", sliceShardCount, 2)
+	s.measureCatchUp(0)
+
+	var generators []*devcluster.Process
+	for workload, rate := range map[string]float64{"--workload=peak --document-size=1500 --connections=2000": 36_000, "--workload=bulk --bulk-size=30 --document-size=1000 --connections=500": 800} {
+		arguments := fmt.Sprintf("bench --index=scans --duration=20m --skip-read-back --url=%s --rate=%.0f %s", joinURLs(source), rate**loadFraction, workload)
+		generators = append(generators, s.newProcess("generator", append(strings.Fields(arguments), listLoginFlags("--", sourceLogin)...)...))
+	}
+	source.RequireNoError(devcluster.StartAll(generators...))
+	time.Sleep(*phaseDuration)
+	var costWith, costWithout float64
+	for range 2 {
+		copiedEntryCount := s.countSourceEntries()
+		s.replicator.Kill()
+		costWithout += s.measurePhase("without")
+		s.measureCatchUp(copiedEntryCount)
+		costWith += s.measurePhase("with")
+	}
+	fmt.Printf("the replicator adds %.1f%% to the source's CPU time per write\n", 100*(costWith/costWithout-1))
+	s.measureFailover(generators, append([]string{"promote-standby", "--index=scans", "--url", joinURLs(standby)}, listLoginFlags("--", standbyLogin)...))
+}
