@@ -51,3 +51,8 @@ func TestLostRackIsRebuilt(t *testing.T) {
 	report := runSmallScenario(t, "rack-rebuild", func(options *scenario.Options) { options.ShardCount, options.CopySize = 4, 4*config.MiB })
 	requireMinimum(t, report, "smallest_copy_mb", 4)
 }
+
+func TestTwoCopiesOfAShardFailRepeatedly(t *testing.T) {
+	report := runSmallScenario(t, "two-copies-down", func(options *scenario.Options) { options.ShardCount, options.CopySize = 1, 4*config.MiB })
+	requireFigure(t, report, "outage4_surviving_errors", 0, 0)
+}

@@ -125,10 +125,12 @@ func TestChangingSkewedLoadReturnsNoCopy(t *testing.T) {
 				if random.IntN(2) == 0 {
 					m.replaceLeader()
 				}
-				m.runLoadReports(150)
-				stepCount := m.moveCount + m.handoffCount
-				if m.runLoadReports(40); m.moveCount+m.handoffCount > stepCount || m.returnCount > 0 {
-					t.Fatalf("%d steps followed under the same load, and returnCount=%d, expected 0", m.moveCount+m.handoffCount-stepCount, m.returnCount)
+				// A period exceeds the delay after which an overloaded node gives up copies.
+				for periodCount, stepCount := 0, -1; stepCount < m.moveCount+m.handoffCount; periodCount++ {
+					stepCount = m.moveCount + m.handoffCount
+					if m.runLoadReports(60); periodCount == 10 || m.returnCount > 0 {
+						t.Fatalf("periodCount=%d and returnCount=%d, expected that the steps end without a return", periodCount, m.returnCount)
+					}
 				}
 				t.Logf("nodeCount=%d: peak ratio %.2f, then %.2f; moveCount=%d", len(m.capacities), initialRatio, m.getPeakTrafficRatio(), m.moveCount)
 			}

@@ -24,12 +24,26 @@ const (
 	maxIdleWriteSize = 1 << 20
 )
 
+// doubleFailureCount is the number of outages in "two-copies-down".
+const doubleFailureCount = 4
+
 func init() {
-	definitions = append(definitions, &Definition{
-		Name: "rack-rebuild", Description: "A rack never returns, and its copies of --copy-size are rebuilt after --duration",
+	definitions = append(definitions,
+		newRebuildDefinition("rack-rebuild", "A rack never returns, and its copies of --copy-size are rebuilt after --duration", 8, 4, 4,
+			func(ctx context.Context, s *Session) error { return executeRebuild(ctx, s, firstRack) }),
+		newRebuildDefinition("node-rebuild", "A node never returns, and the rest of its rack rebuilds its copies of --copy-size after --duration", 12, 3, 24,
+			func(ctx context.Context, s *Session) error { return executeRebuild(ctx, s, s.Cluster.GetNodes()[0].Name) }),
+		newRebuildDefinition("two-copies-down", "Two nodes of a shard with copies of --copy-size are killed, and return after --duration, four times", 6, 3, 1,
+			executeDoubleFailures),
+	)
+}
+
+func newRebuildDefinition(name, description string, nodeCount, rackCount, shardCount int, execute func(context.Context, *Session) error) *Definition {
+	return &Definition{
+		Name: name, Description: description,
 		AdjustDefaults: func(o *Options) {
 			o.selectSmallCluster()
-			o.Cluster.NodeCount, o.Cluster.RackCount, o.ShardCount = 8, 4, 4
+			o.Cluster.NodeCount, o.Cluster.RackCount, o.ShardCount = nodeCount, rackCount, shardCount
 			o.Cluster.IsOversubscribed = false
 			o.CopySize, o.Duration = config.GiB, 10*time.Second
 		},
@@ -38,8 +52,53 @@ func init() {
 			o.Cluster.ControllerFlags = slices.Concat([]string{"--rebuild-delay=" + o.Duration.String()}, o.Cluster.ControllerFlags)
 			return nil, nil
 		},
-		Execute: executeRebuild,
-	})
+		Execute: execute,
+	}
+}
+
+// executeDoubleFailures kills the first shard's two replicas, and in every other outage its primary and a replica.
+func executeDoubleFailures(ctx context.Context, s *Session) error {
+	if err := s.prepareCopies(ctx); err != nil {
+		return err
+	}
+	smallestSize, _, err := s.measureCopies(ctx, s.Cluster.GetNodes())
+	if err != nil {
+		return err
+	}
+	s.RecordMetric("smallest_copy_mb", float64(smallestSize)/bytesPerMegabyte)
+	if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
+		return err
+	}
+	var outages [doubleFailureCount]struct{ start, end time.Time }
+	for i := range outages {
+		layouts, err := s.ListShardLayouts(ctx)
+		if err != nil {
+			return err
+		}
+		fault := &rackFault{Session: s, rack: "a pair of replicas", nodes: layouts[0].Replicas[:2]}
+		if i%2 == 1 {
+			fault.rack, fault.nodes = "the primary with a replica", processes{layouts[0].Primary, layouts[0].Replicas[0]}
+		}
+		if err := s.SetNodesFailed(fault.nodes, true); err != nil {
+			return err
+		}
+		fault.killNodes()
+		if err := SleepFor(ctx, s.Options.Duration); err != nil {
+			return err
+		}
+		outages[i].start = fault.faultTime
+		if _, err = fault.restartNodes(ctx); err != nil {
+			return err
+		} else if err := SleepFor(ctx, s.Options.Baseline); err != nil {
+			return err
+		}
+		outages[i].end = time.Now()
+	}
+	s.StopLoads()
+	for i, outage := range outages {
+		s.RecordPhase(fmt.Sprint("outage", i+1), outage.start, outage.end)
+	}
+	return nil
 }
 
 // limitLogRetention keeps the log from reaching back to the first write, which would make snapshots unnecessary.
@@ -110,15 +169,20 @@ func (s *Session) waitForCompactions(ctx context.Context) error {
 	})
 }
 
-func executeRebuild(ctx context.Context, s *Session) error {
+func (s *Session) prepareCopies(ctx context.Context) error {
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)
 	if _, err := s.fillCopies(ctx); err != nil {
 		return err
 	}
-	if err := s.waitForCompactions(ctx); err != nil {
+	return s.waitForCompactions(ctx)
+}
+
+// executeRebuild loses the rack or the node with that name.
+func executeRebuild(ctx context.Context, s *Session, lostName string) error {
+	if err := s.prepareCopies(ctx); err != nil {
 		return err
 	}
-	fault, err := s.startRackFaultLoad(ctx, firstRack, nil)
+	fault, err := s.startRackFaultLoad(ctx, lostName, nil)
 	if err != nil {
 		return err
 	}
@@ -142,7 +206,7 @@ func executeRebuild(ctx context.Context, s *Session) error {
 	var startTime time.Time
 	_, err = s.WaitForStatus(ctx, "the rebuild", func(status *operations.Status) bool {
 		for _, node := range status.Nodes {
-			if node.Rack != firstRack && node.RecoveringCount > 0 {
+			if node.Rack != lostName && node.Name != lostName && node.RecoveringCount > 0 {
 				if targetNames[node.Name] = true; startTime.IsZero() {
 					startTime = s.AddAnnotation("rebuild starts")
 				}
