@@ -218,6 +218,11 @@ func (p *Planner) planHandoff(plan *Plan, shard *protocol.Shard, successor *prot
 	plan.Placements = append(plan.Placements, &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: successor.Id})
 }
 
+func (p *Planner) canHandOff(shard *protocol.Shard) bool {
+	shard = p.state.GetShard(shard.Id) // The caller's can omit the log copies.
+	return shard.SuccessorCopyId == 0 && !shard.IsRestoring && !shard.UsesLogCopies() && p.state.IsPrimaryAvailable(shard)
+}
+
 func (p *Planner) canSucceedPrimary(shard *protocol.Shard, member *protocol.Copy) bool {
 	node := p.nodes[member.NodeId]
 	isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && p.shards[shard.Id].primary.condition.IsDiskFull

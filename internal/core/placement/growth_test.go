@@ -125,8 +125,14 @@ func (m *diskModel) getMaxUtilization() (maxUtilization float64) {
 	return maxUtilization
 }
 
-// runRound applies the steps of a whole pass, completes them, and reports whether there were any.
+// runRound is runPass, which then completes all recoveries.
 func (m *diskModel) runRound() (hasChanged bool) {
+	defer m.completeRecoveries(func(*protocol.Copy) bool { return true })
+	return m.runPass()
+}
+
+// runPass applies the steps of a whole pass, and reports whether there were any.
+func (m *diskModel) runPass() (hasChanged bool) {
 	for range 2 + 3*len(m.shardSizes)/1000 {
 		steps := m.buildPlan(true).Placements
 		for _, step := range steps {
@@ -147,7 +153,6 @@ func (m *diskModel) runRound() (hasChanged bool) {
 			m.completeHandoffs()
 		}
 	}
-	m.completeRecoveries(func(*protocol.Copy) bool { return true })
 	return hasChanged
 }
 

@@ -105,6 +105,8 @@ type shardEntry struct {
 	// and cancels the move.
 	moveSource *nodeEntry
 	traffic    shardTraffic
+	// nextSender is the node to which the primary is about to be handed off, to send a new copy.
+	nextSender *nodeEntry
 	// reservation is recomputed by each repair pass, so a new leader restores it.
 	reservation reservation
 }
@@ -160,8 +162,8 @@ func (e *shardEntry) addContribution(sign int) {
 			continue // The copy loads from a repository, and takes no recovery slot.
 		}
 		node.incomingCount += sign
-		if e.primary != nil {
-			e.primary.outgoingCount += sign
+		if sender := e.getSender(); sender != nil {
+			sender.outgoingCount += sign
 		}
 	}
 	if e.primary != nil {

@@ -171,6 +171,7 @@ func (p *Planner) RefreshShard(id protocol.ShardID) {
 	}
 	if shard == nil || p.isSettled(shard) {
 		entry.releaseReservation()
+		entry.nextSender = nil // The shard has no receiver.
 		delete(p.unsettledShards, id)
 	} else {
 		p.unsettledShards[id] = true

@@ -27,7 +27,7 @@ func (p *Planner) planRepairs(plan *Plan, isBusy func(protocol.ShardID) bool) {
 			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards(isBusy))
 		case p.state.IsPrimaryAvailable(shard) && p.shards[shard.Id].primary.condition.IsUp:
 			p.shards[shard.Id].releaseReservation()
-			if !p.planFullMemberRemoval(plan, shard) {
+			if !p.planSenderHandoff(plan, shard) && !p.planFullMemberRemoval(plan, shard) {
 				p.planShardRepair(plan, shard)
 				if p.hasRemovedFullMember(shard) {
 					p.reserveReplacementSpace(shard)
@@ -183,13 +183,17 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() {
 			return nodeIDs
 		}
-		if entry.primary.outgoingCount >= recoveryLimit {
-			return nodeIDs
+		nextSender := entry.nextSender
+		if entry.getSender().outgoingCount >= recoveryLimit {
+			if nextSender = p.findIdleSender(shard, recoveryLimit); nextSender == nil {
+				return nodeIDs
+			}
 		}
 		target := p.findRepairTarget(shard, copies, recoveryLimit, p.getCopySize(shard))
 		if target == nil {
 			return nodeIDs
 		}
+		entry.setNextSender(nextSender)
 		p.countNewCopy(shard.Id, target)
 		copies.usableCount++
 		copies.retainedNodes = append(copies.retainedNodes, target)

@@ -116,8 +116,8 @@ func (p *Planner) findTrafficHandoffTarget(shard *protocol.Shard) (best *protoco
 	source, movedTraffic := entry.primary, entry.traffic.getPrimaryTraffic()
 	if source == nil || source.overloadCount < primaryOverloadCount || !p.isOverloaded(source) || float64(movedTraffic) < p.trafficLimits.minPrimaryTraffic {
 		return nil
-	} else if len(entry.receivers) > 0 || shard.SuccessorCopyId != 0 || shard.IsRestoring || shard.UsesLogCopies() || !p.state.IsPrimaryAvailable(shard) {
-		return nil // A handoff would interrupt a recovery, or cannot start.
+	} else if len(entry.receivers) > 0 || !p.canHandOff(shard) {
+		return nil // A handoff would interrupt the recovery.
 	}
 	maxTraffic := max(p.getMaxTrafficForRelief(source), p.trafficLimits.handoff)
 	for _, member := range shard.InSync {

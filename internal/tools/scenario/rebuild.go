@@ -32,7 +32,9 @@ func init() {
 		newRebuildDefinition("rack-rebuild", "A rack never returns, and its copies of --copy-size are rebuilt after --duration", 8, 4, 4,
 			func(ctx context.Context, s *Session) error { return executeRebuild(ctx, s, firstRack) }),
 		newRebuildDefinition("node-rebuild", "A node never returns, and the rest of its rack rebuilds its copies of --copy-size after --duration", 12, 3, 24,
-			func(ctx context.Context, s *Session) error { return executeRebuild(ctx, s, s.Cluster.GetNodes()[0].Name) }),
+			func(ctx context.Context, s *Session) error {
+				return executeRebuild(ctx, s, s.Cluster.GetNodes()[0].Name)
+			}),
 		newRebuildDefinition("two-copies-down", "Two nodes of a shard with copies of --copy-size are killed, and return after --duration, four times", 6, 3, 1,
 			executeDoubleFailures),
 	)
