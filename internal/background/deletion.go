@@ -22,7 +22,7 @@ func (j *Job) DeleteFile(path string, size int64, unlink func(path string) error
 	}
 	info, err := file.Stat()
 	canTruncate := err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 && syncDirectory() == nil
-	for ; size > 0 && j.TakeStep(int(min(size, TruncationSize))) == nil; size -= TruncationSize {
+	for ; size > 0 && j.takeUnpacedStep(int(min(size, TruncationSize))) == nil; size -= TruncationSize {
 		canTruncate = canTruncate && file.Truncate(max(size-TruncationSize, 0)) == nil
 	}
 	return nil

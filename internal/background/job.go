@@ -2,11 +2,11 @@
 //
 // Each runs as a Job, and reports its progress in small steps. At a step the job
 //
-//   - sleeps if it is ahead of its rate limit,
+//   - sleeps if it is ahead of its rate limit, or of the shared one that follows the latency of writes,
 //   - yields its core to the threads that the kernel has queued behind it, and
 //   - waits for one of the process's few slots, which go to urgent jobs first.
 //
-// No step waits for the load to fall, so every job finishes under any load. See journal/background-work.md.
+// The shared limit has a minimum, so every job finishes under any load. See journal/background-work.md.
 package background
 
 import (
@@ -53,6 +53,7 @@ type Job struct {
 
 	ctx       context.Context
 	limiter   *rate.Limiter
+	pacer     *pacer
 	slot      slotRequest
 	isCounted atomic.Bool
 	yielder   Yielder
@@ -60,9 +61,10 @@ type Job struct {
 	quantumEnd time.Time
 }
 
-// StartJob returns a job whose bytes count toward limiter, which can be shared or nil. Finish must follow.
+// StartJob returns a job whose bytes count toward limiter, which can be shared. It is nil for a job that
+// mostly computes, which the latency of writes does not slow. Finish must follow.
 func StartJob(ctx context.Context, priority Priority, limiter *rate.Limiter) *Job {
-	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, slot: slotRequest{slots: processSlots}}
+	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, pacer: processPacer, slot: slotRequest{slots: processSlots}}
 	if priority != PriorityLow { // Such a job sleeps most of the time.
 		j.isCounted.Store(true)
 		jobCount.Add(1)
@@ -88,12 +90,23 @@ func (j *Job) AddRecord(size int) error {
 
 // TakeStep accounts for size bytes, and returns when the job may continue. It fails only once the job's context has ended.
 func (j *Job) TakeStep(size int) error {
-	for j.limiter != nil && size > 0 && j.ctx.Err() == nil {
-		pieceSize := min(size, j.limiter.Burst())
-		if j.waitForTokens(pieceSize) {
+	if j.limiter != nil && j.Priority != PriorityUrgent {
+		j.takeTokens(j.pacer.countBytes(time.Now(), size), size)
+	}
+	return j.takeUnpacedStep(size)
+}
+
+func (j *Job) takeTokens(limiter *rate.Limiter, size int) {
+	for limiter != nil && size > 0 && j.ctx.Err() == nil {
+		pieceSize := min(size, limiter.Burst())
+		if j.waitForTokens(limiter, pieceSize) {
 			size -= pieceSize
 		}
 	}
+}
+
+func (j *Job) takeUnpacedStep(size int) error {
+	j.takeTokens(j.limiter, size)
 	if err := j.ctx.Err(); err != nil {
 		return err
 	}
@@ -105,11 +118,11 @@ func (j *Job) TakeStep(size int) error {
 }
 
 // waitForTokens returns false if the job's context has ended or the limit has risen, which a reservation does not follow.
-func (j *Job) waitForTokens(size int) bool {
+func (j *Job) waitForTokens(limiter *rate.Limiter, size int) bool {
 	const limitCheckInterval = time.Second
-	limit, reservation := j.limiter.Limit(), j.limiter.ReserveN(time.Now(), size)
+	limit, reservation := limiter.Limit(), limiter.ReserveN(time.Now(), size)
 	for delay := reservation.Delay(); delay >= minSleep; delay = reservation.Delay() {
-		if j.limiter.Limit() > limit || !j.SleepFor(min(delay, limitCheckInterval)) {
+		if limiter.Limit() > limit || !j.SleepFor(min(delay, limitCheckInterval)) {
 			reservation.Cancel()
 			return false
 		}

@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/background"
 	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service/feedwatch"
 	"syncset/internal/transport"
@@ -113,6 +115,9 @@ func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
 }
 
 func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
+	if report := message.LatencyReport; len(report.GetPeers()) > 0 {
+		background.ObserveWriteLatency(linkmonitor.GetWriteLatency(report, l.plane.GetNodeID()))
+	}
 	l.control.Send(message)
 }
 

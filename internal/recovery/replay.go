@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"syncset/internal/background"
 )
 
 const (
@@ -24,5 +26,5 @@ func newReplayThrottle(bytesPerSecond int64) *rate.Limiter {
 // the next log read must wait.
 func (s *Service) ReserveReplay(now time.Time, entryCount, totalSize int) time.Duration {
 	cost := min(max(totalSize, entryCount*minReplayEntryCost), maxReplayBurst)
-	return s.replayThrottle.ReserveN(now, cost).DelayFrom(now)
+	return max(s.replayThrottle.ReserveN(now, cost).DelayFrom(now), background.ReserveBytes(now, cost))
 }

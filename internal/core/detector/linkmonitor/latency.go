@@ -78,3 +78,21 @@ func (m *Monitor) reportLatencies() {
 	clear(w.histograms)
 	w.startTime, w.load = m.now, 0
 }
+
+// GetWriteLatency returns what a typical write waited for: the higher of the latency of reporter's own syncs, and the median of its peers.
+func GetWriteLatency(report *protocol.LatencyReport, reporter protocol.NodeID) time.Duration {
+	var latencyUs uint32
+	var peerLatenciesUs []uint32
+	for _, peer := range report.Peers {
+		if peer.NodeId == reporter {
+			latencyUs = peer.LatencyUs
+		} else {
+			peerLatenciesUs = append(peerLatenciesUs, peer.LatencyUs)
+		}
+	}
+	// The lower of two medians ignores a node that catches up.
+	if slices.Sort(peerLatenciesUs); len(peerLatenciesUs) > 0 {
+		latencyUs = max(latencyUs, peerLatenciesUs[(len(peerLatenciesUs)-1)/2])
+	}
+	return time.Duration(latencyUs) * time.Microsecond
+}

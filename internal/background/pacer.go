@@ -1,0 +1,88 @@
+package background
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// minPacedRate, in bytes per second, lets every job finish under any load.
+	minPacedRate = 16 << 20
+	pacedBurst   = 1 << 20
+	// A latency is congested above 1.5 times the baseline plus congestionMargin, and always above maxUncongestedLatency.
+	// Without that bound, jobs would take the bandwidth that the limit on requests in flight has just freed.
+	congestionMargin      = 2 * time.Millisecond
+	maxUncongestedLatency = 25 * time.Millisecond
+	// A congested sample halves the limit. Any other raises it by rateIncrease, if jobs use half of it.
+	rateIncrease = 1.06
+	// The baseline follows about baselineSampleCount samples.
+	baselineSampleCount = 8
+	// The limit ends after idleTimeout without a sample, or after recoveryTimeout without congestion.
+	idleTimeout     = time.Second
+	recoveryTimeout = 10 * time.Second
+)
+
+// pacer bounds the bytes of all jobs that can wait, while they raise the latency of writes. Disks and links
+// serve their queues in order, so nothing else gives a write priority there. See journal/background-pacing.md.
+type pacer struct {
+	limiter *rate.Limiter
+
+	mutex sync.Mutex
+	// size counts the bytes since sampleTime.
+	size                       int
+	sampleTime, congestionTime time.Time
+	// baseline is the latency without jobs, or zero before the first sample.
+	baseline time.Duration
+}
+
+var processPacer = newPacer()
+
+func newPacer() *pacer {
+	return &pacer{limiter: rate.NewLimiter(rate.Inf, pacedBurst)}
+}
+
+// ObserveWriteLatency reports a high percentile of the log syncs and replication round trips since the previous call,
+// which should be some hundred milliseconds ago.
+func ObserveWriteLatency(latency time.Duration) {
+	processPacer.observeLatency(time.Now(), latency)
+}
+
+// ReserveBytes accounts for work that is no Job, and returns how long it must wait.
+func ReserveBytes(now time.Time, size int) time.Duration {
+	return processPacer.countBytes(now, size).ReserveN(now, min(size, pacedBurst)).DelayFrom(now)
+}
+
+// countBytes returns the limiter from which the caller must take size tokens.
+func (p *pacer) countBytes(now time.Time, size int) *rate.Limiter {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.size += size; now.Sub(p.sampleTime) >= idleTimeout {
+		p.limiter.SetLimitAt(now, rate.Inf)
+	}
+	return p.limiter
+}
+
+func (p *pacer) observeLatency(now time.Time, latency time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	usedRate, limit := rate.Limit(float64(p.size)/max(now.Sub(p.sampleTime), time.Millisecond).Seconds()), p.limiter.Limit()
+	p.size, p.sampleTime = 0, now
+	if p.baseline == 0 {
+		p.baseline = latency
+	}
+	switch {
+	case latency > min(p.baseline*3/2+congestionMargin, maxUncongestedLatency):
+		p.congestionTime = now
+		p.limiter.SetLimitAt(now, max(min(usedRate, limit)/2, minPacedRate))
+	case now.Sub(p.congestionTime) >= recoveryTimeout:
+		p.limiter.SetLimitAt(now, rate.Inf)
+	case usedRate >= limit/2:
+		p.limiter.SetLimitAt(now, limit*rateIncrease)
+	}
+	// A latency that jobs may have raised never raises the baseline.
+	if latency < p.baseline || limit == minPacedRate || usedRate <= minPacedRate {
+		p.baseline += (latency - p.baseline) / baselineSampleCount
+	}
+}
