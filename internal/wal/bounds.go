@@ -23,14 +23,14 @@ type logBounds struct {
 }
 
 // getSyncedSize returns the size of the newest segment's prefix in which a defect is no torn write.
-func (b *logBounds) getSyncedSize(generation uint64, data []byte, records []scannedRecord) (size int) {
+func (b *logBounds) getSyncedSize(generation uint64, previous fingerprints, data []byte, records []scannedRecord) (size int) {
 	if generation == b.generation {
 		size = int(b.syncedSize)
 	}
 	if b.hasLazyMarker {
 		// A segment after the range has no reported batch, and its filler is complete only if it has a record.
 		if generation>>32 <= b.last || b.isMarkerLost && len(records) > 0 {
-			size = extendSyncedSize(generation, data, records, size)
+			size = extendSyncedSize(generation, previous, data, records, size)
 		}
 	} else if b.isMarkerLost {
 		size = max(size, roundUpToBlock(getEndOffset(records)))

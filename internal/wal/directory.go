@@ -17,6 +17,8 @@ import (
 const (
 	segmentSuffix = ".log"
 	indexSuffix   = ".index"
+	// previousSuffix marks the index file of an open segment's previous generation, which has the fingerprints of its old bytes.
+	previousSuffix = ".previous"
 	// damagedSuffix marks the saved records of a damaged copy. The file's generation is the copy's id.
 	damagedSuffix = ".damaged"
 	temporaryName = "replacement.tmp"
@@ -85,7 +87,7 @@ func (d directory) removePath(path string) error {
 
 // removeSegment is durable on return, so that a crash leaves no gap between segments.
 func (d directory) removeSegment(generation uint64) error {
-	return errors.Join(d.removeFile(generation, segmentSuffix), d.removeFile(generation, indexSuffix), d.syncDirectory())
+	return errors.Join(d.removeFile(generation, segmentSuffix), d.removeFile(generation, indexSuffix), d.removeFile(generation, previousSuffix), d.syncDirectory())
 }
 
 // replaceFile atomically and durably gives a file new contents.
@@ -112,6 +114,14 @@ func (d directory) writeFile(path string, data []byte) error {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
+}
+
+func (d directory) readFile(generation uint64, suffix string) ([]byte, error) {
+	info, err := d.fileSystem.Stat(d.getPath(generation, suffix))
+	if err != nil {
+		return nil, err
+	}
+	return d.readRange(generation, suffix, 0, uint64(info.Size()))
 }
 
 // readRange returns errCorrupt if the file is missing or too short.

@@ -3,9 +3,10 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 )
 
-// A segment is filled and synced before its first batch. A synced batch has overwritten all of its filler, so a batch
+// A new segment is filled and synced before its first batch. A synced batch has overwritten all of its filler, so a batch
 // that contains a filler word was never reported. Bit flips, zeros, misdirected blocks and truncation produce no such
 // word, because it depends on the generation and the offset. See journal/one-sync.md.
 
@@ -14,8 +15,8 @@ const (
 	// The multipliers are odd, so that no two words of a segment are equal.
 	generationMultiplier = 0x9E3779B97F4A7C15
 	offsetMultiplier     = 0xBF58476D1CE4E5B9
-	// batchHeaderSize is the size of the record that starts a batch. Its payload is the batch's padded size.
-	batchHeaderSize = endRecordSize + 4
+	// batchHeaderSize is the size of the record that starts a batch. Its payload is the batch's padded size, and padding.
+	batchHeaderSize = sectorSize
 	// batchHeaderShardID distinguishes a batch header from padding. Releases before 0.5.0 ignore both.
 	batchHeaderShardID = 1
 )
@@ -31,6 +32,18 @@ func encodeFiller(buffer []byte, generation uint64, startOffset int) {
 	}
 }
 
+// appendPaddingWords appends size bytes that end at the aligned endOffset. They differ from the filler, and from the padding of every other generation.
+func appendPaddingWords(buffer []byte, size int, generation uint64, endOffset int) []byte {
+	buffer, size = append(buffer, make([]byte, size)...), size&^(fillerWordSize-1)
+	encodeFiller(buffer[len(buffer)-size:], ^generation, endOffset-size)
+	return buffer
+}
+
+// endsWithPadding reports whether the last word of a segment's prefix is that of appendPaddingWords.
+func endsWithPadding(prefix []byte, generation uint64) bool {
+	return containsFiller(prefix, ^generation, len(prefix)-fillerWordSize, len(prefix))
+}
+
 func containsFiller(data []byte, generation uint64, startOffset, endOffset int) bool {
 	for offset := startOffset; offset+fillerWordSize <= min(endOffset, len(data)); offset += fillerWordSize {
 		if binary.LittleEndian.Uint64(data[offset:]) == computeFillerWord(generation, offset) {
@@ -40,8 +53,14 @@ func containsFiller(data []byte, generation uint64, startOffset, endOffset int) 
 	return false
 }
 
-// TrimUnusedSpace returns a file's content without the filler and the zeros at its end.
+// TrimUnusedSpace returns a file's content through a segment's last record that is no padding, or else without the filler and the zeros at its end.
 func TrimUnusedSpace(content []byte) []byte {
+	if len(content) >= fillerWordSize {
+		records, _ := scanRecords(content, binary.LittleEndian.Uint64(content)) // Any other file has no records.
+		if records = slices.DeleteFunc(records, func(r scannedRecord) bool { return r.kind == kindDrop && r.copyID == paddingCopyID }); len(records) > 0 {
+			return content[:min(getEndOffset(records), len(content))]
+		}
+	}
 	// Consecutive filler words have the same difference in every generation.
 	wordDifference, size := computeFillerWord(0, fillerWordSize), len(content)
 	readWordBefore := func(offset int) uint64 { return binary.LittleEndian.Uint64(content[offset-fillerWordSize:]) }
@@ -59,6 +78,7 @@ func appendBatchHeader(buffer []byte, generation uint64, offset, batchSize int) 
 	header := recordHeader{kind: kindDrop, shard: batchHeaderShardID, copyID: paddingCopyID, headerSize: endRecordSize, payloadSize: batchHeaderSize - endRecordSize}
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(appendRecord(buffer, header, nil), uint32(batchSize))
+	buffer = appendPaddingWords(buffer, start+batchHeaderSize-len(buffer), generation, offset+batchHeaderSize)
 	binary.LittleEndian.PutUint32(buffer[start+payloadSizeOffset:], uint32(header.payloadSize))
 	sealRecord(buffer[start:], &header, generation, offset, offset)
 	return buffer
@@ -74,8 +94,9 @@ func readBatchSize(data []byte, generation uint64, offset int) int {
 	return int(binary.LittleEndian.Uint32(record[header.headerSize:]))
 }
 
-// extendSyncedSize raises syncedSize over each batch that contains no filler word, because it may have been reported.
-func extendSyncedSize(generation uint64, data []byte, records []scannedRecord, syncedSize int) int {
+// extendSyncedSize raises syncedSize over each batch that contains neither a filler word nor a part that previous
+// describes, because it may have been reported.
+func extendSyncedSize(generation uint64, previous fingerprints, data []byte, records []scannedRecord, syncedSize int) int {
 	if hasEndRecord(records) {
 		return syncedSize // That record proves all earlier batches.
 	}
@@ -84,7 +105,8 @@ func extendSyncedSize(generation uint64, data []byte, records []scannedRecord, s
 	}
 	for {
 		batchSize := readBatchSize(data, generation, syncedSize)
-		if containsFiller(data, generation, syncedSize, syncedSize+max(batchSize, blockSize)) {
+		endOffset := syncedSize + max(batchSize, blockSize)
+		if containsFiller(data, generation, syncedSize, endOffset) || previous.containsOldPart(data, generation, syncedSize, endOffset) {
 			return syncedSize
 		}
 		if batchSize == 0 {

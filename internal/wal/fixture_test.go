@@ -74,7 +74,7 @@ func newEntries(copyID protocol.CopyID, term, firstSeqNo uint64, count int) []pr
 		entries[index] = protocol.Entry{
 			Position: position, Operation: protocol.OperationCreate, Version: 1,
 			Key:    protocol.NewKey("parcel", fmt.Sprint(position.SeqNo)),
-			Source: bytes.Repeat(fmt.Appendf(nil, "<%d/%s>", copyID, position), 32),
+			Source: bytes.Repeat(fmt.Appendf(nil, "<%d/%s>", copyID, position), 24),
 		}
 	}
 	return entries

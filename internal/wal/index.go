@@ -24,6 +24,8 @@ type segment struct {
 	closeTime    time.Time
 	hasIndexFile bool
 	extents      map[protocol.CopyID]*extent
+	// fingerprints is set from the writer's close until the index file has them.
+	fingerprints fingerprints
 }
 
 // extent summarizes one copy's records in one segment.

@@ -43,10 +43,14 @@ func (l *Log) appendBatch(records []byte) error {
 	// The first batch adds its segment to the range.
 	isFirstBatch := writer.size == 0
 	if l.lazyMarker.isEnabled.Load() && !l.lazyMarker.isSuspended && !isFirstBatch {
-		if err := writer.appendDurably(records); err != nil {
+		isAmbiguous, err := writer.appendDurably(records)
+		if err != nil {
 			return err
 		}
 		l.lazyMarker.syncedPosition.Store(writer.segment.getSequenceNumber()<<32 | uint64(writer.size))
+		if isAmbiguous {
+			return l.writeLazyMarker()
+		}
 		channels.SendSignal(l.lazyMarker.wakeup)
 		return nil
 	}
@@ -54,7 +58,7 @@ func (l *Log) appendBatch(records []byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	startTime := time.Now()
-	if err := writer.appendDurably(records); err != nil {
+	if _, err := writer.appendDurably(records); err != nil {
 		return err
 	}
 	if header, _ := parseHeader(records); header.kind == kindEnd && !isFirstBatch {
@@ -87,15 +91,15 @@ func (l *Log) runMarkerWriter() {
 
 func (l *Log) writeLazyMarker() error {
 	l.mutex.Lock()
-	hasFailed := l.failure != nil
+	failure := l.failure
 	l.mutex.Unlock()
 	f := &l.rangeFile
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	position := l.lazyMarker.syncedPosition.Load()
 	sequenceNumber, syncedSize := position>>32, uint64(uint32(position))
-	if hasFailed || sequenceNumber != f.current.generation>>32 || syncedSize <= f.current.syncedSize {
-		return nil
+	if failure != nil || sequenceNumber != f.current.generation>>32 || syncedSize <= f.current.syncedSize {
+		return failure
 	}
 	f.current.syncedSize = syncedSize
 	return f.writeFiles(false)

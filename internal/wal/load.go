@@ -76,11 +76,7 @@ func (d directory) removeEmptySegments(generations []uint64, required segmentRan
 
 // scanFile returns a file's contents and its records.
 func (d directory) scanFile(generation uint64, suffix string) ([]byte, []scannedRecord, error) {
-	info, err := d.fileSystem.Stat(d.getPath(generation, suffix))
-	if err != nil {
-		return nil, nil, err
-	}
-	data, err := d.readRange(generation, suffix, 0, uint64(info.Size()))
+	data, err := d.readFile(generation, suffix)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -111,8 +107,12 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 	}
 
 	data, records, err := d.scanFile(generation, segmentSuffix)
+	var previous fingerprints
 	if err == nil && isNewest {
-		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, data, records), loaded.saveTornEntries)
+		previous, err = d.readFingerprints(generation, previousSuffix)
+	}
+	if err == nil && isNewest {
+		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, previous, data, records), loaded.saveTornEntries)
 		bounds.generation, bounds.syncedSize = generation, uint64(records[len(records)-1].offset)
 		fileSize = int64(getEndOffset(records))
 		current.fileSize = fileSize
@@ -147,7 +147,7 @@ func (d directory) readVerifiedSummary(generation uint64, flushed map[protocol.C
 
 // removeObsoleteFiles removes the files that precede the oldest of segments, oldest first.
 func (d directory) removeObsoleteFiles(segments []*segment) error {
-	for _, suffix := range []string{segmentSuffix, indexSuffix} {
+	for _, suffix := range []string{segmentSuffix, indexSuffix, previousSuffix} {
 		generations, err := d.listGenerations(suffix)
 		if err != nil {
 			return err

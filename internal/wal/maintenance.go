@@ -42,12 +42,13 @@ func (l *Log) runMaintenance() {
 func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	releaseThread := resources.ReserveThread()
 	defer func() { releaseThread() }()
-	pauseZeroing := func() {
-		if l.canPauseZeroing() {
+	pauseZeroing := func() (hasPaused bool) {
+		if hasPaused = l.canPauseZeroing(); hasPaused {
 			releaseThread()
 			time.Sleep(zeroingPause)
 			releaseThread = resources.ReserveThread()
 		}
+		return hasPaused
 	}
 	l.startErasure()
 	if err := l.removeDamagedFiles(); err != nil {
@@ -72,7 +73,7 @@ func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	return delay, err
 }
 
-func (l *Log) createSpareIfNeeded(pause func()) error {
+func (l *Log) createSpareIfNeeded(pause func() bool) error {
 	l.mutex.Lock()
 	isNeeded := l.isSpareNeeded
 	l.mutex.Unlock()
@@ -125,7 +126,13 @@ func (l *Log) saveNextIndex() (isSaved bool, err error) {
 	// Only this goroutine modifies a closed segment.
 	closed := segments[index]
 	encoded := encodeIndex(closed)
+	if closed.fingerprints != nil {
+		encoded = closed.fingerprints.appendEncoded(encoded)
+	}
 	if err := l.directory.writeFile(l.directory.getPath(closed.generation, indexSuffix), encoded); err != nil {
+		return false, err
+	}
+	if err := l.directory.removeFile(closed.generation, previousSuffix); err != nil {
 		return false, err
 	}
 	extents, err := decodeSummary(encoded[:getSummarySize(encoded)], closed.generation)
@@ -137,6 +144,6 @@ func (l *Log) saveNextIndex() (isSaved bool, err error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	closed.extents, closed.hasIndexFile = extents, true
+	closed.extents, closed.hasIndexFile, closed.fingerprints = extents, true, nil
 	return true, nil
 }

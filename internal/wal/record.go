@@ -23,7 +23,8 @@ const (
 	fixedHeaderSize       = 25
 	// endRecordSize is the size of a kindEnd record and of a padding record's header, whose uvarint
 	// fields have one byte each.
-	endRecordSize = fixedHeaderSize + 6
+	endRecordSize  = fixedHeaderSize + 6
+	minPaddingSize = endRecordSize + sectorSize
 )
 
 // paddingCopyID is no copy's id. A kindDrop record for it fills the rest of a batch's last block.
@@ -90,16 +91,13 @@ func appendRecord(buffer []byte, header recordHeader, entries []protocol.Entry) 
 	return buffer
 }
 
-// appendPadding appends the sealed record that extends a batch from offset to a block boundary. Zeros
-// would not do, because recovery takes bytes between records for lost records.
+// appendPadding appends the sealed record that extends a batch from offset to a block boundary, and fills at least its last
+// sector. Zeros would not do, because recovery takes bytes between records for lost records.
 func appendPadding(buffer []byte, generation uint64, offset, syncedSize int) []byte {
-	if offset%blockSize == 0 {
-		return buffer
-	}
 	header := recordHeader{kind: kindDrop, copyID: paddingCopyID, headerSize: endRecordSize}
-	header.payloadSize = roundUpToBlock(offset+endRecordSize) - offset - endRecordSize
+	header.payloadSize = roundUpToBlock(offset+minPaddingSize) - offset - endRecordSize
 	start := len(buffer)
-	buffer = append(appendRecord(buffer, header, nil), make([]byte, header.payloadSize)...)
+	buffer = appendPaddingWords(appendRecord(buffer, header, nil), header.payloadSize, generation, offset+header.getRecordSize())
 	binary.LittleEndian.PutUint32(buffer[start+payloadSizeOffset:], uint32(header.payloadSize))
 	sealRecord(buffer[start:], &header, generation, offset, syncedSize)
 	return buffer

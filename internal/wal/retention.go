@@ -89,7 +89,7 @@ func (l *Log) HasWritableSegment() bool {
 // trimOldestSegment recycles or removes the oldest segment if retention allows that, and returns
 // the delay until the next attempt. Segments are trimmed in order, so a record that discards
 // entries outlives them.
-func (l *Log) trimOldestSegment(pause func()) (time.Duration, error) {
+func (l *Log) trimOldestSegment(pause func() bool) (time.Duration, error) {
 	l.mutex.Lock()
 	if delay := l.getExpiryDelay(); delay > 0 {
 		l.mutex.Unlock()
@@ -105,7 +105,7 @@ func (l *Log) trimOldestSegment(pause func()) (time.Duration, error) {
 	isErased := l.isErased(oldest)
 	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize && !isErased || len(l.segments) == 0)
 	l.mutex.Unlock()
-	if err := l.discardSegment(oldest, isRecycled, pause); err != nil {
+	if err := l.discardSegment(oldest, isRecycled, isErased, pause); err != nil {
 		return 0, err
 	}
 	l.mutex.Lock()
@@ -115,14 +115,14 @@ func (l *Log) trimOldestSegment(pause func()) (time.Duration, error) {
 }
 
 // discardSegment removes the file of the oldest segment, or makes it the spare. pause is that of growFile.
-func (l *Log) discardSegment(oldest *segment, isRecycled bool, pause func()) error {
+func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool, pause func() bool) error {
 	if err := l.rangeFile.updateRange(func(r *segmentRange) { r.first = oldest.getSequenceNumber() + 1 }); err != nil {
 		return err
 	}
 	if !isRecycled {
 		return l.directory.removeSegment(oldest.generation)
 	}
-	spare, err := l.directory.recycleSegment(oldest, l.getNextGeneration())
+	spare, err := l.directory.recycleSegment(oldest, l.getNextGeneration(), !isErased && l.lazyMarker.isEnabled.Load())
 	if errors.Is(err, fs.ErrNotExist) { // No copy needs the lost file, but it may have been the last.
 		l.mutex.Lock()
 		l.isSpareNeeded = true
@@ -130,13 +130,16 @@ func (l *Log) discardSegment(oldest *segment, isRecycled bool, pause func()) err
 		return l.directory.removeSegment(oldest.generation)
 	} else if err != nil {
 		return err
+	} else if spare.capacity > 0 {
+		l.publishSpare(spare)
+		return nil
 	}
 	return l.refillSpare(spare, int(oldest.fileSize), pause)
 }
 
 // refillSpare overwrites a recycled segment with filler, and publishes it. Without space for that, which a copy-on-write
 // file system needs, it removes the file to free some. It keeps the log's last file, and waits.
-func (l *Log) refillSpare(spare *segmentWriter, capacity int, pause func()) error {
+func (l *Log) refillSpare(spare *segmentWriter, capacity int, pause func() bool) error {
 	l.mutex.Lock()
 	isLastFile := len(l.segments) == 0
 	l.mutex.Unlock()

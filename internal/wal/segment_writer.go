@@ -11,9 +11,11 @@ const (
 	// blockSize is the alignment of the buffers, offsets and sizes of direct writes.
 	blockSize = 4096
 	// reservedSize is kept free in a segment for the last batch's header and padding, and the end record's block.
-	reservedSize = batchHeaderSize + endRecordSize + blockSize
-	// maxWriteSize bounds one write system call.
-	maxWriteSize = 512 << 10
+	reservedSize = batchHeaderSize + minPaddingSize + blockSize
+	// maxWriteSize bounds one write system call. The disk serves the parts of one call concurrently, but separate calls one by one.
+	maxWriteSize = 4 << 20
+	// pacedWriteSize bounds a write of filler that nothing waits for.
+	pacedWriteSize = 512 << 10
 )
 
 // segmentWriter appends to a segment file in whole blocks. Each batch starts a new block, so a torn
@@ -24,6 +26,9 @@ type segmentWriter struct {
 	file    vfs.File
 	// capacity is the file's size, and size the length of its records.
 	capacity, size int
+	// fingerprints describes the file's present content.
+	fingerprints       fingerprints
+	ambiguousChecksums map[uint32]bool
 	// buffer is aligned for direct writes. It, batchHeader and padding are reused by every batch.
 	buffer, batchHeader, padding []byte
 }
@@ -38,7 +43,7 @@ func (d directory) openSegmentWriter(generation uint64) (*segmentWriter, error) 
 }
 
 // createSegment creates and fills a segment file. It leaves no file behind after an error. pause is that of growFile.
-func (d directory) createSegment(generation uint64, capacity int, pause func()) (*segmentWriter, error) {
+func (d directory) createSegment(generation uint64, capacity int, pause func() bool) (*segmentWriter, error) {
 	writer, err := d.openSegmentWriter(generation)
 	if err != nil {
 		return nil, err
@@ -52,19 +57,35 @@ func (d directory) createSegment(generation uint64, capacity int, pause func()) 
 	return writer, nil
 }
 
-// recycleSegment renames a segment file. The writer has no capacity until growFile has overwritten the old records.
-func (d directory) recycleSegment(old *segment, generation uint64) (*segmentWriter, error) {
+// recycleSegment renames a segment file. The writer has no capacity until growFile has overwritten the old records,
+// unless canKeepContent holds and the index file has their fingerprints.
+func (d directory) recycleSegment(old *segment, generation uint64, canKeepContent bool) (*segmentWriter, error) {
+	info, err := d.fileSystem.Stat(d.getPath(old.generation, segmentSuffix))
+	if err != nil {
+		return nil, err
+	}
 	if err := d.fileSystem.Rename(d.getPath(old.generation, segmentSuffix), d.getPath(generation, segmentSuffix)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.removeFile(old.generation, indexSuffix), d.syncDirectory()); err != nil {
+	previous, _ := d.readFingerprints(old.generation, indexSuffix) // After an error the file is refilled.
+	if canKeepContent && previous != nil && int64(len(previous))*blockSize == info.Size() {
+		err = d.fileSystem.Rename(d.getPath(old.generation, indexSuffix), d.getPath(generation, previousSuffix))
+	} else {
+		previous, err = nil, d.removeFile(old.generation, indexSuffix)
+	}
+	if err := errors.Join(err, d.removeFile(old.generation, previousSuffix), d.syncDirectory()); err != nil {
 		return nil, err
 	}
-	return d.openSegmentWriter(generation)
+	writer, err := d.openSegmentWriter(generation)
+	if err == nil {
+		writer.fingerprints, writer.ambiguousChecksums, writer.capacity = previous, previous.listAmbiguousChecksums(), len(previous)*blockSize
+	}
+	return writer, err
 }
 
-// growFile fills and syncs the added capacity. It calls pause, unless it is nil, between two writes.
-func (w *segmentWriter) growFile(capacity int, pause func()) error {
+// growFile fills and syncs the added capacity. It calls pause, unless it is nil, between two writes,
+// which are small while that reports a pause.
+func (w *segmentWriter) growFile(capacity int, pause func() bool) error {
 	capacity = roundUpToBlock(capacity)
 	if err := w.writeFiller(w.capacity, capacity, pause); err != nil {
 		return err
@@ -73,23 +94,29 @@ func (w *segmentWriter) growFile(capacity int, pause func()) error {
 	return w.file.SyncData()
 }
 
-func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func()) error {
-	buffer := newAlignedBuffer(min(maxWriteSize, endOffset-startOffset))
-	for offset := startOffset; offset < endOffset; offset += maxWriteSize {
-		if pause != nil && offset > startOffset {
-			pause()
+func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func() bool) error {
+	var buffer []byte
+	w.fingerprints = w.fingerprints[:startOffset/blockSize]
+	for offset := startOffset; offset < endOffset; {
+		size := min(maxWriteSize, endOffset-offset)
+		if pause != nil && (offset == startOffset || pause()) {
+			size = min(size, pacedWriteSize)
 		}
-		filler := buffer[:min(maxWriteSize, endOffset-offset)]
-		encodeFiller(filler, w.segment.generation, offset)
-		if _, err := w.file.WriteAt(filler, int64(offset)); err != nil {
+		if size > len(buffer) {
+			buffer = newAlignedBuffer(size)
+		}
+		encodeFiller(buffer[:size], w.segment.generation, offset)
+		if _, err := w.file.WriteAt(buffer[:size], int64(offset)); err != nil {
 			return err
 		}
+		w.fingerprints, offset = w.fingerprints.appendBlocks(buffer[:size]), offset+size
 	}
 	return nil
 }
 
 // appendDurably writes a batch header, sealed records and padding after the segment's records, and syncs the file.
-func (w *segmentWriter) appendDurably(records []byte) error {
+// isAmbiguous means that only a sync marker can prove this batch.
+func (w *segmentWriter) appendDurably(records []byte) (isAmbiguous bool, err error) {
 	w.padding = appendPadding(w.padding[:0], w.segment.generation, w.size+batchHeaderSize+len(records), w.size)
 	w.batchHeader = appendBatchHeader(w.batchHeader[:0], w.segment.generation, w.size, batchHeaderSize+len(records)+len(w.padding))
 	for header, padding := w.batchHeader, w.padding; len(records)+len(padding) > 0; header = nil {
@@ -101,11 +128,12 @@ func (w *segmentWriter) appendDurably(records []byte) error {
 		count := copy(body, records)
 		records, padding = records[count:], padding[copy(body[count:], padding):]
 		if _, err := w.file.WriteAt(w.buffer[:size], int64(w.size)); err != nil {
-			return err
+			return false, err
 		}
+		isAmbiguous = w.fingerprints.replaceBlocks(w.buffer[:size], w.size, w.ambiguousChecksums) || isAmbiguous
 		w.size += size
 	}
-	return w.file.SyncData()
+	return isAmbiguous, w.file.SyncData()
 }
 
 func roundUpToBlock(size int) int {

@@ -15,10 +15,7 @@ import (
 	"syncset/internal/testutil"
 )
 
-const (
-	sectorSize    = 512
-	lastBatchSize = 2 * blockSize
-)
+const lastBatchSize = 2 * blockSize
 
 func newLazyOptions(fileSystem vfs.FS) Options {
 	options := newTestOptions(fileSystem)
@@ -243,25 +240,34 @@ func TestTrimUnusedSpace(t *testing.T) {
 		if size, endOffset := len(TrimUnusedSpace(content)), bytes.Index(content, lastSource)+len(lastSource); size < endOffset || size > endOffset+endRecordSize {
 			i.t.Errorf("size=%d, expected the padding's header after offset %d", size, endOffset)
 		}
-		if size := len(TrimUnusedSpace(i.getTail(i.before))); size != 0 {
-			i.t.Errorf("size=%d for filler, expected 0", size)
-		}
 	})
+	filler := make([]byte, blockSize)
+	if encodeFiller(filler, 7, 0); len(TrimUnusedSpace(filler)) != 0 {
+		t.Errorf("size=%d for filler, expected 0", len(TrimUnusedSpace(filler)))
+	}
 }
 
-func TestSpareSegmentHasDurableFiller(t *testing.T) {
+func TestSpareSegmentHasDurableFillerOrFingerprints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewCrashableMem()
-		log, nextSeqNo := openLazyFixture(t, fileSystem), uint64(1)
+		log, nextSeqNo, reusedCount := openLazyFixture(t, fileSystem), uint64(1), 0
 		for range 12 {
 			nextSeqNo = log.appendFlushedSegments(1, nextSeqNo, 1)
 			time.Sleep(time.Second)
 			synctest.Wait()
 			generation, expected := log.spare.segment.generation, make([]byte, testSegmentSize)
 			encodeFiller(expected, generation, 0)
-			if !bytes.Equal(getFileData(t, cloneSyncedFiles(fileSystem), log.directory.getPath(generation, segmentSuffix)), expected) {
-				t.Fatalf("the spare of generation %x lacks its filler after a power loss", generation)
+			crashed := cloneSyncedFiles(fileSystem)
+			content := getFileData(t, crashed, log.directory.getPath(generation, segmentSuffix))
+			previous, err := directory{crashed, "/log"}.readFingerprints(generation, previousSuffix)
+			if err == nil && slices.Equal(previous, fingerprints{}.appendBlocks(content)) && previous != nil {
+				reusedCount++
+			} else if !bytes.Equal(content, expected) {
+				t.Fatalf("the spare of generation %x has neither its filler nor its fingerprints after a power loss; err=%v", generation, err)
 			}
+		}
+		if reusedCount == 0 {
+			t.Error("every spare was refilled")
 		}
 	})
 }

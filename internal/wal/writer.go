@@ -151,6 +151,9 @@ func (l *Log) closeActiveSegment() error {
 	l.active = nil
 	l.mutex.Lock()
 	closed.segment.closeTime = time.Now()
+	if l.lazyMarker.isEnabled.Load() {
+		closed.segment.fingerprints = closed.fingerprints
+	}
 	l.mutex.Unlock()
 	channels.SendSignal(l.maintenanceWakeup)
 	return closed.file.Close()

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	logBoundsSource     = "../wal/bounds.go"
-	logFillerSource     = "../wal/filler.go"
-	logLazyMarkerSource = "../wal/lazy_marker.go"
-	logWriterSource     = "../wal/segment_writer.go"
+	logBoundsSource      = "../wal/bounds.go"
+	logFillerSource      = "../wal/filler.go"
+	logFingerprintSource = "../wal/fingerprints.go"
+	logLazyMarkerSource  = "../wal/lazy_marker.go"
+	logWriterSource      = "../wal/segment_writer.go"
 
 	fillerComparison = "binary.LittleEndian.Uint64(data[offset:]) == computeFillerWord(generation, offset)"
 )
@@ -21,13 +22,19 @@ var logMutations = map[string]struct {
 	testName string
 	patch
 }{
-	"count every defect as torn":     {"TestCorruptLastBatchIsNeverCut", patch{logBoundsSource, "size = extendSyncedSize(generation, data, records, size)", ""}},
+	"count every defect as torn":     {"TestCorruptLastBatchIsNeverCut", patch{logBoundsSource, "size = extendSyncedSize(generation, previous, data, records, size)", ""}},
 	"count zeros as filler":          {"TestCorruptLastBatchIsNeverCut", patch{logFillerSource, fillerComparison, fillerComparison + " || binary.LittleEndian.Uint64(data[offset:]) == 0"}},
 	"count 0xFF as filler":           {"TestCorruptLastBatchIsNeverCut", patch{logFillerSource, fillerComparison, fillerComparison + " || ^binary.LittleEndian.Uint64(data[offset:]) == 0"}},
-	"search past the batch's end":    {"TestCorruptLastBatchIsNeverCut", patch{logFillerSource, "max(batchSize, blockSize))", "max(batchSize, blockSize)+fillerWordSize)"}},
-	"search only the first block":    {"TestTornLastBatchIsNoDamage", patch{logFillerSource, "max(batchSize, blockSize))", "blockSize)"}},
-	"recycle without a refill":       {"TestTornLastBatchIsNoDamage", patch{"../wal/retention.go", "err := spare.growFile(capacity, pause)", "var err error; spare.capacity = capacity"}},
-	"leave the filler unsynced":      {"TestSpareSegmentHasDurableFiller", patch{logWriterSource, "w.capacity = capacity\n\treturn w.file.SyncData()", "w.capacity = capacity\n\treturn nil"}},
+	"search past the batch's end":    {"TestCorruptLastBatchIsNeverCut", patch{logFillerSource, "+ max(batchSize, blockSize)", "+ max(batchSize, blockSize) + fillerWordSize"}},
+	"search only the first block":    {"TestTornLastBatchIsNoDamage", patch{logFillerSource, "+ max(batchSize, blockSize)", "+ blockSize"}},
+	"recycle without a refill":       {"TestRecycledSegmentWithoutFingerprintsIsRefilled", patch{"../wal/retention.go", "err := spare.growFile(capacity, pause)", "var err error; spare.capacity, spare.fingerprints = capacity, make(fingerprints, capacity/blockSize)"}},
+	"ignore the fingerprints":        {"TestTornLastBatchIsNoDamage", patch{logFillerSource, "|| previous.containsOldPart(", "|| false && previous.containsOldPart("}},
+	"ignore a tear in the header":    {"TestTornLastBatchIsNoDamage", patch{logFingerprintSource, "offset == startOffset &&", "false &&"}},
+	"trust an old first word":        {"TestCorruptLastBatchIsNeverCut", patch{logFingerprintSource, " && endsWithPadding(data[:offset+batchHeaderSize], generation)", ""}},
+	"allow an equal sector":          {"TestBatchThatCouldSeemTornWaitsForItsMarker", patch{logFingerprintSource, " || old.hasEqualSector(next)", ""}},
+	"allow duplicate old sectors":    {"TestBatchThatCouldSeemTornWaitsForItsMarker", patch{logFingerprintSource, "ambiguous[checksums[index]] = true", ""}},
+	"skip an ambiguous marker":       {"TestBatchThatCouldSeemTornWaitsForItsMarker", patch{logLazyMarkerSource, "if isAmbiguous {", "if false && isAmbiguous {"}},
+	"leave the filler unsynced":      {"TestSpareSegmentHasDurableFillerOrFingerprints", patch{logWriterSource, "w.capacity = capacity\n\treturn w.file.SyncData()", "w.capacity = capacity\n\treturn nil"}},
 	"use filler outside the range":   {"TestUnreportedFirstBatchMayHaveAnyContent", patch{logBoundsSource, "generation>>32 <= b.last ||", "true ||"}},
 	"trust the range of an old slot": {"TestCorruptFirstBatchWithLostMarkerSlotIsDamage", patch{logBoundsSource, " || b.isMarkerLost && len(records) > 0", ""}},
 	"use filler at format 4":         {"TestSegmentWithoutFillerWordsIsNoDamageWithoutLazyMarker", patch{logBoundsSource, "if b.hasLazyMarker {", "if true {"}},
