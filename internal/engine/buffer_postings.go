@@ -18,6 +18,8 @@ type bufferPostings struct {
 	mutex sync.Mutex
 	indexedBuffer
 	definitions postings.Definitions
+	// countedSize is the memory of segments that counts as buffered. The copy's mutex guards it.
+	countedSize int64
 }
 
 // indexedBuffer is immutable. Its segments have the postings of records, and of earlier versions of them.
@@ -28,6 +30,8 @@ type indexedBuffer struct {
 	lastSeqNo uint64
 	// Each segment has at most half as many postings as the previous one.
 	segments []*bufferSegment
+	// size is the memory of segments, and sourceSize that of their documents.
+	size, sourceSize int
 }
 
 type bufferSegment struct {
@@ -35,8 +39,36 @@ type bufferSegment struct {
 	summaries postings.Summaries
 }
 
-// maxSegmentSize ends the merging of segments, which would otherwise delay a query by more than a few milliseconds.
-const maxSegmentSize = 4 << 20
+const (
+	// maxSegmentSize ends the merging of segments, which would otherwise delay a query by more than a few milliseconds.
+	maxSegmentSize = 4 << 20
+	// Arrays can make postings a hundred times as large as their documents. Once they exceed this size and those
+	// documents', queries evaluate further documents with arrays directly.
+	minArrayPostingsSize = 32 << 10
+)
+
+// getSizeWithPostings requires the mutex of the buffer's copy. buffer may be nil.
+func getSizeWithPostings(buffer *writebuffer.Buffer) int64 {
+	if buffer != nil {
+		if p, isIndexed := buffer.Derived.Load().(*bufferPostings); isIndexed {
+			return buffer.GetSize() + p.countedSize
+		}
+	}
+	return buffer.GetSize()
+}
+
+// countPostings makes the postings of one of the copy's buffers count toward the flush limit. It requires p.mutex.
+func (e *Engine) countPostings(c *shardCopy, p *bufferPostings) {
+	if p.countedSize == int64(p.size) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previousSize := c.getBufferedSize()
+	if p.countedSize = int64(p.size); e.bufferedSize.Add(c.getBufferedSize()-previousSize) >= e.getLimits().flush {
+		e.signalFlusher()
+	}
+}
 
 func getBufferPostings(buffer *writebuffer.Buffer) *bufferPostings {
 	if buffer.Derived.Load() == nil {
@@ -54,10 +86,12 @@ func (p *bufferPostings) extendSegments(next indexedBuffer, definitions postings
 		return nil
 	}
 	encoder, added := postings.NewEncoder(definitions), &postings.List{}
-	next.segments = slices.Clone(previous.segments)
+	next.segments, next.size, next.sourceSize = slices.Clone(previous.segments), previous.size, previous.sourceSize
 	next.records.VisitChanges(previous.records, func(key protocol.Key, value []byte) bool {
 		var document protocol.Document
 		if document, err = storage.DecodeValue(key, value); err == nil && document.IsLive {
+			next.sourceSize += len(key) + len(value)
+			encoder.OverflowsArrays = next.size+added.GetSize() > minArrayPostingsSize+next.sourceSize
 			encoder.EncodeDocument(&document, added.Add)
 			err = pace(len(value))
 		}
@@ -79,6 +113,7 @@ func (b *indexedBuffer) addSegment(added *postings.List, definitions postings.De
 		return
 	}
 	added.Sort()
+	b.size += added.GetSize()
 	for ; len(b.segments) > 0; b.segments = b.segments[:len(b.segments)-1] {
 		last := b.segments[len(b.segments)-1]
 		if last.GetCount() >= 2*added.GetCount() || last.GetSize()+added.GetSize() > maxSegmentSize {
@@ -144,6 +179,7 @@ func (e *Engine) openIndexedView(c *shardCopy, definitions postings.Definitions,
 			v.closeView()
 			return view{}, nil, err
 		}
+		e.countPostings(c, p)
 		buffers[i] = p.indexedBuffer
 	}
 	// A flush makes its run visible before it releases the buffer.

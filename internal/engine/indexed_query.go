@@ -171,7 +171,7 @@ func (s *indexedSearch) GetSummary() *postings.Summary {
 // MayHavePrefix implements query.PostingSource.
 func (s *indexedSearch) MayHavePrefix(filterKey []byte) (bool, error) {
 	if s.segment != nil {
-		return true, nil
+		return s.segment.HasPrefix(filterKey), nil
 	}
 	return s.view.tables.MayHavePostings(s.runIndex, filterKey)
 }

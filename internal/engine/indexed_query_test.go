@@ -414,6 +414,23 @@ func TestChecksumDetectsAndRepairsWrongPostings(t *testing.T) {
 	requireEqual(t, "count after the repair, and damaged copies", []int{int(result.TotalCount), len(e.getDamaged())}, []int{1, 0})
 }
 
+func TestPostingsOfWriteBuffersAreBoundedAndCounted(t *testing.T) {
+	e, m, _ := openIndexedEngine(t, "weight,time")
+	const documentCount, values = 2000, "[1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16]"
+	for i := range documentCount {
+		e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprint(i)), []byte(`{"weight":`+values+`,"time":`+values+`}`)))
+	}
+	sizeBefore := e.GetBufferedSize()
+	result, err := e.searchIndexed(t, `{"term":{"weight":7}}`, "", 0, false)
+	requireNoError(t, err)
+	requireEqual(t, "count", result.TotalCount, documentCount)
+	if size := e.GetBufferedSize(); size <= sizeBefore || size > 2*sizeBefore {
+		t.Errorf("the query raised the buffered size from %d to %d, expected more and at most twice as much", sizeBefore, size)
+	}
+	e.flushThrough(t, 1, m.getSeqNo())
+	waitUntil(t, "nothing is buffered", func() bool { return e.bufferedSize.Load() == 0 })
+}
+
 func TestFlushCountsMalformedValues(t *testing.T) {
 	e, m, _ := openIndexedEngine(t, "time")
 	e.Apply(1, m.appendWrite(protocol.NewKey("", "1"), []byte(`{"time":["yesterday",5],"weight":"heavy"}`)))

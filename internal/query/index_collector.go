@@ -14,7 +14,7 @@ import (
 
 // The work of each step on a secondary index.
 const (
-	filterProbeWork = 32
+	filterProbeWork = 128
 	seekWork        = 2 << 10
 	postingWork     = 64
 	currentWork     = 128
@@ -28,7 +28,7 @@ var (
 	ErrLacksPostings = errors.New("the secondary index is still being built")
 
 	errTooMuchIndexWork = errors.New("the query exceeds the work limit of one node, which allows about 2 million postings, or 80,000 documents of 2 KB " +
-		"if it uses fields outside its secondary index; narrow its filter, sort by the index's last field, or add an index with all of its fields")
+		"if it uses fields outside its secondary index; narrow its filter, use fewer terms, sort by the index's last field, or add an index with all of its fields")
 )
 
 // PostingSource is one sorted sequence of a shard's postings. It has all postings of the document versions that it has any of.
@@ -144,7 +144,7 @@ func (c *IndexCollector) AddSource(scan *IndexScan, source PostingSource) error 
 	if isLast {
 		c.limit = fields.AppendKeyLimit(append(c.limit[:0], summary.MaxLast...))
 	}
-	for i := 0; i < len(ranges) && c.chargeWork(filterProbeWork); i++ {
+	for i := 0; i < len(ranges) && c.chargeWork(comparisonWork); i++ {
 		selected, isMissing := ranges[i], bytes.Equal(ranges[i].start, missingComponent)
 		isOrdered := scan.isOrdered && isSingleValued
 		switch {

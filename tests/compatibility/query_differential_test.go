@@ -66,16 +66,16 @@ func compareRandomQueries(t *testing.T, isIndexed bool) {
 					compareResponses("POST "+index+"/_search?typed_keys", fmt.Sprintf(`{"query":%s,"size":0,"aggs":{"a":%s}}`, query, generator.generateAggregation()))
 				default:
 					members := fmt.Sprintf(`"query":%s,"size":%d,"sort":%s,"_source":false`, query, 1+generator.IntN(12), generator.generateSort())
-					tracking := ""
-					if isIndexed { // Without an exact total, a sorted scan ends early.
-						tracking = generator.pickText("", `,"track_total_hits":false`, `,"track_total_hits":2`)
-					}
 					for paging, page := generator.pickText("", `,"from":2`), 0; page < 4; page++ {
-						last := compareResponses("POST "+index+"/_search", "{"+members+paging+tracking+"}").GetField("hits.hits|@reverse|0.sort")
+						hits := compareResponses("POST "+index+"/_search", "{"+members+paging+"}").GetField("hits.hits")
+						// Without an exact total, a sorted scan ends early. OpenSearch then loses hits or fails, so it is no reference for that.
+						untracked := "{" + members + paging + `,"track_total_hits":` + generator.pickText("false", "2") + "}"
+						if actual := subject.RequireStatus(200, "POST "+index+"/_search", untracked).GetField("hits.hits"); actual.Raw != hits.Raw {
+							t.Errorf("%s\nhas the hits %s, expected %s", untracked, actual.Raw, hits.Raw)
+						}
+						last := hits.Get("@reverse|0.sort")
 						if paging = `,"search_after":` + last.Raw; !last.Exists() {
 							break
-						} else if last.Get("0").Raw == "null" { // OpenSearch then fails with a NullPointerException.
-							tracking = ""
 						}
 					}
 				}

@@ -150,7 +150,7 @@ func (s *Store) buildCopy(copyID protocol.CopyID) (isComplete bool) {
 		err := s.buildRun(copyID, v)
 		v.runs[0].indexedSize.Store(0)
 		if s.releaseVersion(v); err != nil {
-			if !errors.Is(err, errMergeObsolete) && s.lifetime.Err() == nil {
+			if !errors.Is(err, errMergeObsolete) && !errors.Is(err, ErrLacksSpace) && s.lifetime.Err() == nil {
 				s.options.Logger.Warn("build of a secondary index failed and will be retried", "copy", copyID, "error", err)
 				s.options.OnReadError(copyID, err)
 			}
@@ -162,7 +162,7 @@ func (s *Store) buildCopy(copyID protocol.CopyID) (isComplete bool) {
 
 // buildRun gives the only run of v new posting tables. It gives way to a merge of that run, which writes them anyway.
 func (s *Store) buildRun(copyID protocol.CopyID, v *version) (err error) {
-	r, job := v.runs[0], background.StartJob(s.lifetime, background.PriorityLow, s.builder.limiter)
+	r, job := v.runs[0], background.StartJob(s.lifetime, background.PriorityNormal, s.builder.limiter)
 	defer job.Finish()
 	stepSize := s.options.MergeStepSize
 	takeStep := func(size int) error {

@@ -14,11 +14,15 @@ const (
 	MaxValueSize = 1024
 	// maxKeysSize bounds the bytes of all of its keys, and keysSizePerByte their ratio to the document beyond minKeysSize.
 	maxKeysSize, minKeysSize, keysSizePerByte = 256 << 10, 8 << 10, 16
-	maxExtractionWork                         = 8 * protocol.MaxSourceSize
+	// These bound the work of the extraction, so that no document can delay a flush by much more than its size.
+	baseWork, workPerByte = 256 << 10, 16
 )
 
 // Encoder derives the postings of several definitions in one pass over each document. It is not safe for concurrent use.
 type Encoder struct {
+	// OverflowsArrays gives a document an overflow posting instead of several.
+	OverflowsArrays bool
+
 	definitions Definitions
 	extractor   *fields.Extractor
 	// fieldIndexes has, for each definition, its fields' indexes in extractor.
@@ -51,11 +55,13 @@ func (e *Encoder) GetMalformedCount() uint64 {
 // EncodeDocument passes the postings of a live document to add, whose arguments are valid only during the call.
 // A definition's postings do not depend on the other definitions.
 func (e *Encoder) EncodeDocument(document *protocol.Document, add func(key, value []byte)) {
-	e.extractor.RemainingWork = maxExtractionWork
+	e.extractor.RemainingWork = baseWork + workPerByte*len(document.Source)
 	isExtracted := e.extractor.Extract(document) == nil
 	if !isExtracted && len(e.definitions) > 1 {
 		for i := range e.definitions {
-			NewEncoder(e.definitions[i:i+1]).EncodeDocument(document, add)
+			single := NewEncoder(e.definitions[i : i+1])
+			single.OverflowsArrays = e.OverflowsArrays
+			single.EncodeDocument(document, add)
 		}
 		return
 	}
@@ -96,7 +102,7 @@ func (e *Encoder) classifyValues(fieldIndexes []int, sourceSize int) (flags Flag
 		}
 	}
 	switch {
-	case postingCount*keySize > min(minKeysSize+keysSizePerByte*sourceSize, maxKeysSize):
+	case postingCount > 1 && e.OverflowsArrays, postingCount*keySize > min(minKeysSize+keysSizePerByte*sourceSize, maxKeysSize):
 		return FlagOverflows
 	case len(e.extractor.Values[fieldIndexes[len(fieldIndexes)-1]]) > 1:
 		return FlagHasSiblings | FlagHasLastArray

@@ -114,17 +114,25 @@ func (l *List) isBelow(index int, bound *listBound) bool {
 	}
 }
 
+// HasPrefix reports whether a key of a sorted list starts with prefix, which has at least PrefixSize bytes.
+func (l *List) HasPrefix(prefix []byte) bool {
+	bound := newListBound(prefix)
+	index := l.countBelow(&bound)
+	return index < len(l.entries) && bytes.HasPrefix(l.getKey(&l.entries[index]), prefix)
+}
+
+func (l *List) countBelow(bound *listBound) int {
+	return sort.Search(len(l.entries), func(i int) bool { return !l.isBelow(i, bound) })
+}
+
 // ScanRange visits a sorted list's postings from start to before end, or in the reverse order. Both have a definition's prefix.
 func (l *List) ScanRange(start, end []byte, isReverse bool, visit Visitor) {
 	lower, upper := newListBound(start), newListBound(end)
-	countBelow := func(bound *listBound) int {
-		return sort.Search(len(l.entries), func(i int) bool { return !l.isBelow(i, bound) })
-	}
 	if isReverse {
-		for i := countBelow(&upper) - 1; i >= 0 && !l.isBelow(i, &lower) && visit(l.GetPosting(i)); i-- {
+		for i := l.countBelow(&upper) - 1; i >= 0 && !l.isBelow(i, &lower) && visit(l.GetPosting(i)); i-- {
 		}
 		return
 	}
-	for i := countBelow(&lower); i < len(l.entries) && l.isBelow(i, &upper) && visit(l.GetPosting(i)); i++ {
+	for i := l.countBelow(&lower); i < len(l.entries) && l.isBelow(i, &upper) && visit(l.GetPosting(i)); i++ {
 	}
 }

@@ -1,0 +1,53 @@
+package postings
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/query/mapping"
+	"syncset/internal/testutil"
+)
+
+// encodeSource returns each posting's key after its prefix, and its value.
+func encodeSource(t *testing.T, setting, source string) (definitions Definitions, lines []string) {
+	t.Helper()
+	mappings, err := mapping.Parse(gjson.Parse(`{"properties":{"depot":{"type":"keyword","ignore_above":5000},"time":{"type":"date"},"weight":{"type":"float"}}}`))
+	testutil.RequireNoError(t, err)
+	definitions, err = ParseSetting(setting, mappings)
+	testutil.RequireNoError(t, err)
+	document := &protocol.Document{Key: protocol.NewKey("P1", "s1"), Position: protocol.Position{Term: 2, SeqNo: 3}, Version: 4, IsLive: true, HasRouting: true, Source: []byte(source)}
+	NewEncoder(definitions).EncodeDocument(document, func(key, value []byte) { lines = append(lines, fmt.Sprintf("%x %x", key[PrefixSize:], value)) })
+	return definitions, lines
+}
+
+// A change of these bytes needs a higher encodingVersion, or queries would misread stored postings.
+func TestStoredFormatIsUnchanged(t *testing.T) {
+	definitions, lines := encodeSource(t, `["depot,time","weight"]`, `{"depot":["a\u0000","b"],"weight":-1.5}`)
+	const expected = `19827ab03bcd4935 3614cabe3991d40a ["026100ff00010302733100015031 03020304" "026200010302733100015031 03020304" "024007ffffffffffff000102733100015031 01020304"]`
+	if actual := fmt.Sprintf("%x %x %q", definitions[0].ID, definitions[1].ID, lines); actual != expected {
+		t.Errorf("the ids and postings are\n%s, expected\n%s", actual, expected)
+	}
+}
+
+func TestDocumentBeyondALimitOverflowsOnlyThatDefinition(t *testing.T) {
+	const overflow = "0002733100015031 09020304"
+	manyValues := make([]string, MaxPostingCount+1)
+	for i := range manyValues {
+		manyValues[i] = fmt.Sprint(i)
+	}
+	for name, member := range map[string]string{
+		"long value":      `"depot":"` + strings.Repeat("x", MaxValueSize+1) + `"`,
+		"many values":     `"time":[` + strings.Join(manyValues, ",") + `]`,
+		"extraction work": `"time":[` + strings.Repeat(`"2026-01-01T00:00:00Nowhere/Zone",`, 50) + `1]`,
+	} {
+		_, alone := encodeSource(t, `["weight"]`, `{`+member+`,"weight":1}`)
+		_, lines := encodeSource(t, `["depot,time","weight"]`, `{`+member+`,"weight":1}`)
+		if len(lines) != 2 || lines[0] != overflow || lines[1] != alone[0] || alone[0] == overflow {
+			t.Errorf("%s: the postings are %q, expected %q and %q", name, lines, overflow, alone)
+		}
+	}
+}
