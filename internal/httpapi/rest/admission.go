@@ -44,9 +44,11 @@ type admissionListener struct {
 	connectionCount atomic.Int64
 	connectionLimit int64
 
-	// waiters begins with the oldest. It and admissionCount are confined to the goroutine that calls Accept.
+	// waiters begins with the oldest. It and the other fields are confined to the goroutine that calls Accept.
 	waiters        []waitingSocket
 	admissionCount int
+	// lastWait is how long the connection that Accept has last returned had waited.
+	lastWait time.Duration
 }
 
 // waitingSocket has conn, or else a descriptor that has neither a goroutine nor an entry in the runtime's poller.
@@ -158,6 +160,7 @@ func (l *admissionListener) removeNextWaiter() (next waitingSocket) {
 	} else {
 		next, l.waiters = l.waiters[len(l.waiters)-1], l.waiters[:len(l.waiters)-1]
 	}
+	l.lastWait = time.Since(next.acceptTime)
 	return next
 }
 

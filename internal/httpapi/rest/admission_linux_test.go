@@ -98,7 +98,7 @@ func TestAdmissionsArePacedOnlyWhileClientsTimeOutBehindAQueue(t *testing.T) {
 		{"slow responses to clients that wait", timeout, 0, attemptCount},
 		{"clients time out", timeout, 1000, pacedCount},
 		{"the latency is still near their timeout", timeout / 2, 0, pacedCount},
-		{"the queue has drained", timeout / 10, 0, attemptCount},
+		{"the queue has drained", timeout / 5, 0, attemptCount},
 		{"only a stalled shard's clients time out", timeout / 10, 1000, attemptCount},
 		{"no response", 0, 0, attemptCount},
 		{"the episode continues", timeout, 0, pacedCount},
@@ -111,10 +111,10 @@ func TestAdmissionsArePacedOnlyWhileClientsTimeOutBehindAQueue(t *testing.T) {
 		for index := range attemptCount {
 			now = now.Add(time.Millisecond)
 			for count := 0; count < 20 && phase.latency > 0; count++ {
-				pacer.observeResponse(now, phase.latency, open)
+				pacer.observeResponse(now, phase.latency, 0, open)
 			}
 			if index < phase.abandonedCount {
-				pacer.observeResponse(now, timeout, closed)
+				pacer.observeResponse(now, minAbandonedWait, timeout-minAbandonedWait, closed)
 			}
 			if pacer.takeAdmission(now) {
 				admittedCount++

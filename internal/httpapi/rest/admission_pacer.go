@@ -40,10 +40,10 @@ type admissionPacer struct {
 	pacingEndTime time.Time
 }
 
-// observeResponse precedes the sending of a response.
-func (p *admissionPacer) observeResponse(now time.Time, latency time.Duration, socket net.Conn) {
+// observeResponse precedes the sending of a response. latency excludes admissionWait, which counts toward the timeout of the client.
+func (p *admissionPacer) observeResponse(now time.Time, latency, admissionWait time.Duration, socket net.Conn) {
 	if latency >= minAbandonedWait && p.lateCount.Add(1)%responsesPerCheck == 0 && isClosedByPeer(socket) {
-		p.extendEpisode(now, latency)
+		p.extendEpisode(now, admissionWait+latency)
 	}
 	if slowLatency := time.Duration(p.slowLatency.Load()); slowLatency != 0 {
 		if p.responseCount.Add(1); latency >= slowLatency {

@@ -69,13 +69,13 @@ func (l *suspendingListener) acceptConnections() {
 			if l.tlsConfig != nil {
 				socket = tls.Server(&handshakeConnection{Conn: socket, admissions: l.admissions}, l.tlsConfig)
 			}
-			go l.waitForRequest(socket, l.admissions.acquireCPUPermit)
+			go l.waitForRequest(socket, l.admissions.acquireCPUPermit, l.admissions.lastWait)
 		}
 	}
 }
 
-func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func()) {
-	resumed := &connection{Conn: socket, listener: l, hasFirstByte: true}
+func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func(), admissionWait time.Duration) {
+	resumed := &connection{Conn: socket, listener: l, hasFirstByte: true, admissionWait: admissionWait}
 	resumed.longTarget.path, resumed.longTarget.budget = l.longTargetPath, &l.longTargetBudget
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
@@ -151,6 +151,8 @@ type connection struct {
 	longTarget   longTargetReader
 	// requestTime is when the current request began to wait for its permit.
 	requestTime time.Time
+	// admissionWait has preceded that, if this is the socket's first request.
+	admissionWait time.Duration
 	// responseTime precedes the last bytes of the previous response in this period, or is zero. It ignores a response with isAbandoned.
 	responseTime time.Time
 	// hasResponse is set once the current request's handler has returned. An earlier Write is typically a 100 Continue.
@@ -171,7 +173,7 @@ func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
 		c.longTarget.beginRequest()
-		c.requestTime = time.Now()
+		c.requestTime, c.admissionWait = time.Now(), 0
 		c.listener.acquirePermit()
 	}
 }
@@ -206,7 +208,7 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) recordResponseTime() {
 	now := time.Now()
 	if !c.hasResponse {
-		c.listener.admissions.pacer.observeResponse(now, now.Sub(c.requestTime), c.Conn)
+		c.listener.admissions.pacer.observeResponse(now, now.Sub(c.requestTime), c.admissionWait, c.Conn)
 	}
 	if c.hasResponse = true; !c.isAbandoned {
 		c.responseTime = now
@@ -220,7 +222,7 @@ func (c *connection) Close() error {
 	switch isIdle := c.isIdle.Load(); {
 	case c.isClosed.Swap(true):
 	case isIdle && c.hasReadTimedOut.Load():
-		go c.listener.waitForRequest(c.Conn, c.listener.acquirePermit)
+		go c.listener.waitForRequest(c.Conn, c.listener.acquirePermit, 0)
 	case isIdle || c.listener.isClosed(): // During a shutdown, fasthttp may still be reading.
 		return c.listener.closeSocket(c.Conn)
 	default:
