@@ -67,7 +67,9 @@ type Credit struct {
 	isSample   bool
 	size, cost int
 	// stateTime is when the credit was queued, and later when it was granted.
-	stateTime      time.Duration
+	stateTime time.Duration
+	// totalWait is the sum of its waits in a queue.
+	totalWait      time.Duration
 	shard          *shardLoad
 	previous, next *Credit
 }
@@ -75,6 +77,11 @@ type Credit struct {
 // IsQueued reports whether the credit waits for Scheduler.Flush.
 func (c *Credit) IsQueued() bool {
 	return c.state == creditQueued
+}
+
+// GetTotalWait returns how long the credit has waited for all of its grants.
+func (c *Credit) GetTotalWait() time.Duration {
+	return c.totalWait
 }
 
 // creditList is an intrusive doubly linked list, since container/list would allocate for every attempt.

@@ -188,6 +188,7 @@ func (s *Scheduler) hasCapacity(class Class) bool {
 }
 
 func (s *Scheduler) holdCredit(credit *Credit) {
+	credit.totalWait += s.now - credit.stateTime
 	credit.state, credit.stateTime = creditHeld, s.now
 	s.held.insertBefore(credit, nil)
 	s.chargeCredit(credit, 1)

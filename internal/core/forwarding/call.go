@@ -145,6 +145,11 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
 }
 
+// GetCreditWait returns how long the call's attempts have waited for the scheduler.
+func (c *Call) GetCreditWait() time.Duration {
+	return c.credit.GetTotalWait()
+}
+
 // countOperations returns the number of operations in the current batch.
 func (c *Call) countOperations() int {
 	if read := c.Request.Read; read != nil {
