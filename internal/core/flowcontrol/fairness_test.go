@@ -223,8 +223,8 @@ func TestSaturatingBatchesDoNotDelaySingleRequests(t *testing.T) {
 	m.runPhase(5 * time.Second)
 	singles, batches := m.getResult(0), m.getResult(1)
 	t.Logf("singles=%+v, batches=%+v", singles, batches)
-	if singles.p99 > 2*targetLatency || singles.operationCount+batches.operationCount < 5*clusterCapacity*98/100 {
-		t.Errorf("singles=%+v and batches=%+v, expected a p99 within %s and 98%% of the capacity", singles, batches, 2*targetLatency)
+	if singles.p99 > maxSingleLatency || singles.operationCount+batches.operationCount < 5*clusterCapacity*98/100 {
+		t.Errorf("singles=%+v and batches=%+v, expected a p99 within %s and 98%% of the capacity", singles, batches, maxSingleLatency)
 	}
 }
 

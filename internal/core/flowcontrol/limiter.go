@@ -13,6 +13,11 @@ const (
 	increaseDivisor = 10
 	// A lower limit is kept if it leaves minThroughputPercent of the throughput.
 	minThroughputPercent = 80
+	// While single requests have under 1/minorityDivisor of the throughput, the target may fall to 1/lowTargetDivisor of
+	// the configured one. Each halving then has to leave minLowTargetThroughputPercent.
+	minorityDivisor               = 4
+	lowTargetDivisor              = 4
+	minLowTargetThroughputPercent = 90
 	// A target is tested at each multiple of probeInterval, which doubles until it is minTargetsPerProbe times the target.
 	probeInterval      = 10 * time.Second
 	minTargetsPerProbe = 12
@@ -26,9 +31,11 @@ const (
 // resource is full. A high latency alone is not: if half the limit lowers the throughput, the target is raised instead.
 //
 // Of two processes that share a bottleneck, the one with the lower target gets almost none of it, and then raises its own.
-// So targets are minTarget times a power of two, and all processes lower them at the same time.
+// So targets are defaultTarget times a power of two, and all processes lower them at the same time.
 type limiter struct {
-	target, minTarget time.Duration
+	target, minTarget, defaultTarget time.Duration
+	// minorityTime is the end of the last period in which single requests were a minority.
+	minorityTime time.Duration
 	// limit is zero while it is turned off.
 	limit, minLimit int
 	// meanLatency is that of the latest period with samples, which ended at sampleTime.
@@ -60,7 +67,9 @@ type limiter struct {
 type periodSamples struct {
 	latencySum                            time.Duration
 	completedCost, sampleCount, fastCount int
-	hasReachedLimit                       bool
+	// singleCost is the part of completedCost from ClassWrite and ClassRead.
+	singleCost      int
+	hasReachedLimit bool
 	// These replace the samples while limiter.isDraining holds.
 	drainedLatencySum time.Duration
 	drainedCount      int
@@ -126,6 +135,7 @@ func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
 	if period.hasReachedLimit {
 		l.reachedTime = now
 	}
+	l.updateMinTarget(now, &period)
 	l.scheduleProbe(sharedTime)
 
 	switch {
@@ -151,6 +161,17 @@ func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
 	}
 }
 
+// updateMinTarget keeps the queue short that batches, uploads and queries put in front of a few single requests.
+func (l *limiter) updateMinTarget(now time.Duration, period *periodSamples) {
+	if period.singleCost > 0 && minorityDivisor*period.singleCost < period.completedCost {
+		l.minorityTime = now
+	}
+	if l.minTarget = l.defaultTarget; l.limit != 0 && l.minorityTime != 0 && now-l.minorityTime < sustainedUpdateCount*updateInterval {
+		l.minTarget /= lowTargetDivisor
+	}
+	l.target = max(l.target, l.minTarget)
+}
+
 // isHalved reports whether the series of decreases is large enough for its effect to exceed the noise.
 func (l *limiter) isHalved() bool {
 	return l.initialCost != 0 && (2*l.limit <= l.initialCost || l.limit == l.minLimit && l.congestedCount >= sustainedUpdateCount)
@@ -158,9 +179,11 @@ func (l *limiter) isHalved() bool {
 
 // judgeHalving compares the throughputs, which by Little's law are the limits divided by the latencies.
 func (l *limiter) judgeHalving(now time.Duration, isCongested bool) {
-	initialCost := l.initialCost
-	l.initialCost = 0
-	if 2*minThroughputPercent*l.meanLatency > 100*l.initialLatency {
+	initialCost, minPercent := l.initialCost, time.Duration(minThroughputPercent)
+	if l.initialCost = 0; l.target < l.defaultTarget {
+		minPercent = minLowTargetThroughputPercent
+	}
+	if 2*minPercent*l.meanLatency > 100*l.initialLatency {
 		// The network or the disks have become slower, so the same throughput needs more attempts in flight.
 		l.limit, l.congestedCount, l.needsProbe, l.ownLatency = initialCost+initialCost/2, 0, false, l.meanLatency
 		for l.target *= 2; 100*l.meanLatency > maxOvershootPercent*l.target; {

@@ -87,7 +87,7 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler without a limit.
 func NewScheduler(options Options) *Scheduler {
 	s := &Scheduler{options: options, shards: map[protocol.ShardID]*shardLoad{}}
-	s.limiter = limiter{target: options.TargetLatency, minTarget: options.TargetLatency, minLimit: max(1, options.MaxQueueLength/minLimitDivisor) * s.getOperationCost()}
+	s.limiter = limiter{target: options.TargetLatency, defaultTarget: options.TargetLatency, minLimit: max(1, options.MaxQueueLength/minLimitDivisor) * s.getOperationCost()}
 	s.hotLimiter.minLimit = minHotOperationCount * s.getOperationCost()
 	return s
 }
@@ -230,6 +230,9 @@ func (s *Scheduler) Complete(credit *Credit) {
 	}
 	credit.shard.isStalled, s.completedGrantTime = false, max(s.completedGrantTime, credit.stateTime)
 	s.completionTime, s.limiter.period.completedCost = s.now, s.limiter.period.completedCost+credit.cost
+	if credit.Class <= ClassRead {
+		s.limiter.period.singleCost += credit.cost
+	}
 	if credit.isSample {
 		s.limiter.observeLatency(credit.stateTime, s.now-credit.stateTime)
 	}

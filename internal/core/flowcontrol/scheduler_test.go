@@ -13,6 +13,9 @@ const (
 	expectedQueueTimeout = 2 * time.Second
 )
 
+// maxSingleLatency is 20 ms above the latency of an idle clusterModel.
+const maxSingleLatency = 23 * time.Millisecond
+
 func requireNoRefusal(t *testing.T, result phaseResult) phaseResult {
 	t.Helper()
 	if result.refusedCount > 0 {

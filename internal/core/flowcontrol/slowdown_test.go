@@ -9,17 +9,25 @@ import (
 func TestLatencyNearTheTargetCausesNoBacklog(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{25 * step, 35 * step, 45 * step, 55 * step, 90 * step} {
-		for _, delayPerAttempt := range []time.Duration{0, 5 * time.Microsecond, 12 * time.Microsecond} {
-			m := newClusterModel(newSingles(ClassWrite, 7500, 0), newDepotBatches(125, 0))
-			m.delay, m.delayPerAttempt = delay, delayPerAttempt
-			m.runPhase(6 * time.Second)
-			m.runPhase(16 * time.Second)
-			maxLatency := delay * time.Second / (time.Second - 33_750*delayPerAttempt) * 11 / 10
-			for index := range 2 {
-				if result := m.getResult(index); result.refusedCount > 0 || result.p99 > maxLatency {
-					t.Errorf("delay=%s, delayPerAttempt=%s, group %d: %+v, expected no refusal and a p99 within %s", delay, delayPerAttempt, index, result, maxLatency)
-				}
-			}
+		for _, delayPerAttempt := range []time.Duration{0, 12 * time.Microsecond} {
+			checkNoBacklog(t, delay, delayPerAttempt, 7500, 125)
+			checkNoBacklog(t, delay, delayPerAttempt, 1500, 325)
+		}
+	}
+}
+
+func checkNoBacklog(t *testing.T, delay, delayPerAttempt time.Duration, singleRate, batchRate int) {
+	t.Helper()
+	m := newClusterModel(newSingles(ClassWrite, singleRate, 0), newDepotBatches(batchRate, 0))
+	m.delay, m.delayPerAttempt = delay, delayPerAttempt
+	m.runPhase(6 * time.Second)
+	m.runPhase(16 * time.Second)
+	attemptRate := time.Duration(len(m.senders) * (singleRate + 30*batchRate))
+	maxLatency := delay * time.Second / (time.Second - attemptRate*delayPerAttempt) * 11 / 10
+	for index := range 2 {
+		if result := m.getResult(index); result.refusedCount > 0 || result.p99 > maxLatency {
+			t.Errorf("delay=%s, delayPerAttempt=%s, singleRate=%d, group %d: %+v, expected no refusal and a p99 within %s",
+				delay, delayPerAttempt, singleRate, index, result, maxLatency)
 		}
 	}
 }

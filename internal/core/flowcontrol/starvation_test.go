@@ -50,8 +50,8 @@ func TestBackgroundClassesDoNotDelaySingleRequests(t *testing.T) {
 			m.runPhase(3 * time.Second)
 			singles, others := m.getResult(0), m.getResult(1)
 			t.Logf("%s, initialDelay=%s: singles=%+v, others=%+v", name, initialDelay, singles, others)
-			if singles.p99 > 2*targetLatency || singles.refusedCount > 0 || singles.operationCount+others.operationCount < 3*clusterCapacity*9/10 {
-				t.Errorf("%s, initialDelay=%s: singles=%+v and others=%+v, expected a p99 within %s and 90%% of the capacity", name, initialDelay, singles, others, 2*targetLatency)
+			if singles.p99 > maxSingleLatency || singles.refusedCount > 0 || singles.operationCount+others.operationCount < 3*clusterCapacity*9/10 {
+				t.Errorf("%s, initialDelay=%s: singles=%+v and others=%+v, expected a p99 within %s and 90%% of the capacity", name, initialDelay, singles, others, maxSingleLatency)
 			}
 		}
 	}

@@ -1,9 +1,10 @@
 #!/bin/bash
-# Prints the latency of 1,000 requests per second on three nodes, alone and beside 6,000 connections that saturate one shard
-# of another index. See journal/fair-scheduler.md.
-# Usage: benchmarks/hot-shard.sh BINARY CLUSTER_CPUS HOT_CLIENT_CPUS OTHER_CLIENT_CPUS [PORT]
+# Prints the latency of 1,000 requests per second on three nodes, alone and beside a load that saturates another index.
+# See journal/limit-experiments.md.
+# Usage: benchmarks/interference.sh BINARY CLUSTER_CPUS SATURATING_CLIENT_CPUS OTHER_CLIENT_CPUS PORT BENCH_ARGUMENT...
+# For a hot shard, the arguments are --workload hot-key --connections 6000.
 set -eu
-binary=$1 port=${5:-9200}
+binary=$1 port=$5
 urls=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
 data_directory=$(mktemp -d -p "${DATA_PARENT:-/tmp}")
 taskset --cpu-list "$2" "$binary" dev --nodes 3 --controllers 3 --port "$port" --data-dir "$data_directory" >/dev/null 2>&1 &
@@ -21,7 +22,7 @@ run_load() {
 }
 
 run_load alone "$4" --index other --rate 1000 --warm-up 1s --duration 3s
-run_load hot "$3" --index hot --workload hot-key --connections 6000 --warm-up 2s --duration 7s &
-hot_pid=$!
+run_load saturating "$3" --index saturated --warm-up 2s --duration 7s "${@:6}" &
+saturating_pid=$!
 run_load beside "$4" --index other --rate 1000 --warm-up 3s --duration 5s
-wait $hot_pid
+wait $saturating_pid
