@@ -11,8 +11,14 @@ const (
 	// A congested period lowers a limit by at least 1/decreaseDivisor. One that is reached without harm grows by 1/increaseDivisor.
 	decreaseDivisor = 5
 	increaseDivisor = 10
-	// A lower limit is kept if it leaves minThroughputPercent of the throughput.
-	minThroughputPercent = 80
+	// A probe's halving is kept if it leaves minThroughputPercent of the throughput. Other processes may not have joined
+	// any other halving, so that one has to leave only minUnilateralThroughputPercent.
+	minThroughputPercent           = 80
+	minUnilateralThroughputPercent = 62
+	// A process raises its target if congestion has left it 1/displacedDivisor of its stable limit.
+	displacedDivisor = 4
+	// stableLimit loses 1/stableLimitDecay in each period without congestion.
+	stableLimitDecay = 32
 	// While single requests have under 1/minorityDivisor of the throughput, the target may fall to 1/lowTargetDivisor of
 	// the configured one. Each halving then has to leave minLowTargetThroughputPercent.
 	minorityDivisor               = 4
@@ -21,8 +27,9 @@ const (
 	// A target is tested at each multiple of probeInterval, which doubles until it is minTargetsPerProbe times the target.
 	probeInterval      = 10 * time.Second
 	minTargetsPerProbe = 12
-	// unchangedProbeFactor extends it while the limit is off, and the latency is still that of the last failed probe.
-	unchangedProbeFactor = 8
+	// While the limit is off, probeIntervalFactor extends it if the latency is still that of the last failed probe, and
+	// shortens it if the latency is lower.
+	probeIntervalFactor = 8
 	// A latency up to maxOvershootPercent of a target can result from other processes that maintain that target.
 	maxOvershootPercent = 140
 )
@@ -54,6 +61,10 @@ type limiter struct {
 	ownLatency time.Duration
 	// needsProbe means that the limit is halved once the current series of decreases has ended.
 	needsProbe bool
+	// isProbing means that the series began with a halving, which all processes make at about the same time.
+	isProbing bool
+	// stableLimit is the highest recent limit of a period without congestion, since the last probe.
+	stableLimit int
 	// initialCost and initialLatency precede the current series of decreases. initialCost is zero outside of one.
 	initialCost    int
 	initialLatency time.Duration
@@ -128,8 +139,8 @@ func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
 	if isCongested {
 		l.congestedCount++
 	} else if period.sampleCount > 0 || heldCost == 0 { // Completions come in batches, with gaps.
-		if l.congestedCount /= 2; !l.isHalved() {
-			l.initialCost = 0
+		if l.congestedCount /= 2; !l.isProbing {
+			l.initialCost, l.stableLimit = 0, max(l.limit, l.stableLimit-l.stableLimit/stableLimitDecay)
 		}
 	}
 	if period.hasReachedLimit {
@@ -142,15 +153,19 @@ func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
 	case l.limit == 0:
 		if isCongested && l.congestedCount >= minCongestedCount && heldCost >= minEnabledFactor*l.minLimit {
 			l.limit, l.reachedTime = heldCost, now
-			l.decreaseLimit(now, heldCost/2)
+			l.startProbe(now)
 		}
 	case now-l.reachedTime >= sustainedUpdateCount*updateInterval:
-		l.limit, l.initialCost, l.congestedCount, l.needsProbe = 0, 0, 0, false
+		l.limit, l.initialCost, l.congestedCount, l.needsProbe, l.isProbing = 0, 0, 0, false, false
 	case period.sampleCount > 0 && l.isHalved():
 		l.judgeHalving(now, isCongested)
+	case isCongested && displacedDivisor*l.limit <= l.stableLimit: // Another process has a higher target.
+		l.raiseTarget(l.stableLimit)
 	case period.sampleCount > 0 && l.needsProbe && period.hasReachedLimit:
-		l.target, l.initialCost, l.needsProbe = max(l.minTarget, l.target/2), 0, false
-		l.decreaseLimit(now, l.limit/2)
+		if l.target > l.minTarget {
+			l.target /= 2
+		}
+		l.startProbe(now)
 	case isCongested:
 		l.decreaseLimit(now, max(l.getTargetLimit(), l.limit/2))
 	case period.hasReachedLimit && period.sampleCount > 0 && 2*l.meanLatency < l.target:
@@ -172,6 +187,14 @@ func (l *limiter) updateMinTarget(now time.Duration, period *periodSamples) {
 	l.target = max(l.target, l.minTarget)
 }
 
+// startProbe does nothing if the limit is too low to be halved.
+func (l *limiter) startProbe(now time.Duration) {
+	if l.needsProbe = false; l.limit >= 2*l.minLimit {
+		l.initialCost, l.stableLimit, l.isProbing = 0, 0, true
+		l.decreaseLimit(now, l.limit/2)
+	}
+}
+
 // isHalved reports whether the series of decreases is large enough for its effect to exceed the noise.
 func (l *limiter) isHalved() bool {
 	return l.initialCost != 0 && (2*l.limit <= l.initialCost || l.limit == l.minLimit && l.congestedCount >= sustainedUpdateCount)
@@ -179,20 +202,31 @@ func (l *limiter) isHalved() bool {
 
 // judgeHalving compares the throughputs, which by Little's law are the limits divided by the latencies.
 func (l *limiter) judgeHalving(now time.Duration, isCongested bool) {
-	initialCost, minPercent := l.initialCost, time.Duration(minThroughputPercent)
-	if l.initialCost = 0; l.target < l.defaultTarget {
+	var minPercent time.Duration
+	switch {
+	case !l.isProbing:
+		minPercent = minUnilateralThroughputPercent
+	case l.target < l.defaultTarget:
 		minPercent = minLowTargetThroughputPercent
+	default:
+		minPercent = minThroughputPercent
 	}
 	if 2*minPercent*l.meanLatency > 100*l.initialLatency {
 		// The network or the disks have become slower, so the same throughput needs more attempts in flight.
-		l.limit, l.congestedCount, l.needsProbe, l.ownLatency = initialCost+initialCost/2, 0, false, l.meanLatency
-		for l.target *= 2; 100*l.meanLatency > maxOvershootPercent*l.target; {
-			l.target *= 2
-		}
+		l.raiseTarget(l.initialCost + l.initialCost/2)
 		return
 	}
-	if l.needsProbe = l.target > l.minTarget; isCongested {
+	l.needsProbe = l.needsProbe || l.isProbing && l.target > l.minTarget
+	if l.initialCost, l.stableLimit, l.isProbing = 0, 0, false; isCongested {
 		l.decreaseLimit(now, max(l.getTargetLimit(), l.limit/4))
+	}
+}
+
+func (l *limiter) raiseTarget(limit int) {
+	l.limit, l.ownLatency = limit, l.meanLatency
+	l.initialCost, l.stableLimit, l.congestedCount, l.needsProbe, l.isProbing = 0, 0, 0, false, false
+	for l.target *= 2; 100*l.meanLatency > maxOvershootPercent*l.target; {
+		l.target *= 2
 	}
 }
 
@@ -220,11 +254,13 @@ func (l *limiter) scheduleProbe(sharedTime time.Duration) {
 		l.needsProbe = l.needsProbe || sharedTime/interval != previousTime/interval
 		return
 	}
-	if 100*max(l.meanLatency, l.ownLatency) <= maxOvershootPercent*min(l.meanLatency, l.ownLatency) {
-		interval *= unchangedProbeFactor
+	if 100*l.ownLatency > maxOvershootPercent*l.meanLatency {
+		interval /= probeIntervalFactor
+	} else if 100*l.meanLatency <= maxOvershootPercent*l.ownLatency {
+		interval *= probeIntervalFactor
 	}
 	isDue := sharedTime/interval != previousTime/interval
-	for l.target > l.minTarget && (isDue && l.target >= l.meanLatency || l.target > 4*l.meanLatency) {
+	for l.target > l.minTarget && (isDue && maxOvershootPercent*l.target >= 100*l.meanLatency || l.target > 4*l.meanLatency) {
 		l.target /= 2
 	}
 }
