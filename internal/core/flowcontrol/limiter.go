@@ -212,6 +212,10 @@ func (l *limiter) judgeHalving(now time.Duration, isCongested bool) {
 		minPercent = minThroughputPercent
 	}
 	if 2*minPercent*l.meanLatency > 100*l.initialLatency {
+		// The first samples of a halving that has had some effect can still include a part of the old queue.
+		if 2*minUnilateralThroughputPercent*l.meanLatency <= 100*l.initialLatency && now-l.decreaseTime < 2*(l.meanLatency+updateInterval) {
+			return
+		}
 		// The network or the disks have become slower, so the same throughput needs more attempts in flight.
 		l.raiseTarget(l.initialCost + l.initialCost/2)
 		return
