@@ -132,6 +132,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Twenty machines](twenty-machines.md) and [the rate that one sustains](sustained-rate.md), on unreleased code
 - [The slice as one scenario](slice-scenario.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Reusing a log segment without a refill](segment-reuse.md)
+- [Pacing background work by the latency of writes](background-pacing.md)
 - [A driver for separate machines](machines-driver.md)
 - [Each feature through each interface](feature-timings.md)
 - [Thirty minutes and 100 million documents per node](sustained-load.md)

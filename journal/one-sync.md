@@ -26,6 +26,8 @@ At cluster version 4 the log has filler and headers, which 0.4.0 ignores, and ke
 
 ## What a refill costs
 
+[Segments are now reused without one](segment-reuse.md).
+
 A recycled segment used to need no writes. Now every byte of the log is written twice, as it already was until the log reached its retention size.
 These figures come from the log alone, on a model of a disk that serves one write at a time at 125 MB/s, on a busy machine. One caller appends and waits.
 
