@@ -8,6 +8,14 @@ The findings on log copies have [their own entry](bug-accept-data-loss-skips-log
 Both now depend on one fact that the checker records when `accept-data-loss` commits: a sole member was verified under an incarnation that its node had not saved,
 before `finalize-upgrade` or on a directory that was already known to be old. Before, one applied to a whole seed that started unfinalized, and the other to any marked sole member.
 
+## Seeds
+
+Of the seeds 20,000 to 49,999 at `dab23ecd`, 28840 failed by an error of the checker. A restoring primary had committed entries on both members, and crashed before it applied them.
+A recovering copy applied them first, after the next primary had added a log copy, and the checker required that log copy to have them.
+It now exempts a log copy that was never verified, but only if a replica applies an earlier term's entry that `min_in_sync_copies` other members have. With that, the same 30,000 seeds pass. The change needs a second reader.
+
+Seeds 0 to 19,999 had passed shortly before the fixes landed. So did 15,000 seeds with log copies at `cfb90d65`, with 970 acceptances beside a log copy, 58 of them on its node.
+
 ## Can the copies prove a write without a commit mark?
 
 No. The candidate rule was to confirm an entry that every member in the copies' saved states has. This schedule breaks it:

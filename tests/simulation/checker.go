@@ -280,7 +280,13 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 		return
 	}
 	config, fsyncedCopies := p.state.GetShard(stored.shard), history.fsyncedCopies[entry.Position]
-	for _, member := range config.InSync {
+	requiredMembers := config.InSync
+	// A restoring primary defers applying what it has committed, so a replica can be first, under a configuration with later log copies.
+	others := slices.DeleteFunc(slices.Clone(requiredMembers), (*protocol.Copy).IsPendingLogCopy)
+	if stored.id != config.ResolveHandoff().PrimaryCopyId && entry.Term < config.PrimaryTerm && len(others) >= int(config.MinInSyncCopies) {
+		requiredMembers = others
+	}
+	for _, member := range requiredMembers {
 		if !slices.Contains(fsyncedCopies, member.Id) {
 			reportViolation("P7", "copy %d commits %s, which only copies %v of {%v} have fsynced", stored.id, entry.Position, fsyncedCopies, config)
 		}
