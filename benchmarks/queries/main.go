@@ -4,6 +4,7 @@
 //	create, index, unindex  create the index "scans", add its two secondary indexes and wait for them, or remove them
 //	fill                    write -documents scans in closed-loop batches
 //	refresh                 make them searchable in OpenSearch
+//	warm                    run all kinds of searches untimed
 //	order, newest, ...      time one kind of search, open-loop
 //	writes[+STEP]           time single writes, open-loop, beside the step "index" or a closed-loop flood of one kind of search
 package main
@@ -29,16 +30,17 @@ import (
 )
 
 var (
-	urls          = flag.String("urls", "http://127.0.0.1:9200", "comma-separated URLs of the nodes")
-	processIDs    = flag.String("pids", "", "comma-separated ids of the server processes, whose CPU time is reported")
-	shardCount    = flag.Int("shards", 3000, "number of shards")
-	replicaCount  = flag.Int("replicas", 2, "number of replicas")
-	documentCount = flag.Int("documents", 1_000_000, "number of scans")
-	documentSize  = flag.Int("document-size", 1000, "approximate bytes of a scan")
-	searchRate    = flag.Float64("search-rate", 20, "searches per second")
-	writeRate     = flag.Float64("write-rate", 5000, "single writes per second")
-	floodCount    = flag.Int("flood", 64, "clients of a flood")
-	duration      = flag.Duration("duration", 5*time.Second, "duration of an open-loop step")
+	urls           = flag.String("urls", "http://127.0.0.1:9200", "comma-separated URLs of the nodes")
+	processIDs     = flag.String("pids", "", "comma-separated ids of the server processes, whose CPU time is reported")
+	shardCount     = flag.Int("shards", 3000, "number of shards")
+	replicaCount   = flag.Int("replicas", 2, "number of replicas")
+	documentCount  = flag.Int("documents", 1_000_000, "number of scans")
+	documentSize   = flag.Int("document-size", 1000, "approximate bytes of a scan")
+	searchRate     = flag.Float64("search-rate", 20, "searches per second")
+	writeRate      = flag.Float64("write-rate", 5000, "single writes per second")
+	floodCount     = flag.Int("flood", 64, "clients of a flood")
+	warmUpDuration = flag.Duration("warm-up", time.Minute, "duration of the step warm")
+	duration       = flag.Duration("duration", 5*time.Second, "duration of an open-loop step")
 
 	client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
 )
@@ -131,6 +133,21 @@ func fillIndex() {
 	fmt.Printf("fill: %.0f writes/s cpu=%.1fus\n", count/time.Since(startTime).Seconds(), 1e6*(getCPUSeconds()-startCPU)/count)
 }
 
+// warmUp lets a JVM compile the code of each search.
+func warmUp() {
+	var clients sync.WaitGroup
+	for name, search := range searches {
+		for i := 0; i < 2 && name != "newest5000"; i++ {
+			clients.Go(func() {
+				for startTime := time.Now(); time.Since(startTime) < *warmUpDuration; {
+					search()
+				}
+			})
+		}
+	}
+	clients.Wait()
+}
+
 // timeWrites writes scans that no checked search matches, for the duration or until the step "index" has ended.
 func timeWrites(otherStep string) {
 	var isOver, isBuilt atomic.Bool
@@ -177,6 +194,8 @@ func runStep(step string) {
 		requireSuccess("PUT", "/scans/_settings", []byte(`{"index.indexed_fields":null}`))
 	case name == "refresh":
 		requireSuccess("POST", "/scans/_refresh", nil)
+	case name == "warm":
+		warmUp()
 	case name == "fill":
 		fillIndex()
 	case name == "writes":
