@@ -30,7 +30,7 @@ A block needs no such record, because a repeated request waits for the same inde
 
 - The simulator changes aliases and blocks in every 17th seed, and checks each commit against the latest confirmed fence. Six mutations are caught, the slowest at the 56th such seed: no check of the block, of a write's alias or of a read's,
   a confirmation without the state or before earlier writes commit, and no wait for a shard whose primary is down. The simulator has one index, so the record of unfenced aliases is tested only over HTTP.
-- Random requests against OpenSearch 3.5.0 corrected three wrong guesses: a `remove` matches the aliases from before the request, but with `must_exist` it sees earlier actions; `must_exist` applies to each index; and a new index's name is checked before its aliases.
+- Random requests against OpenSearch 3.5.0 corrected three wrong guesses: a `remove` matches the aliases from before the request, but with `must_exist` it also sees earlier actions; `must_exist` applies to each index; and a new index's name is checked before its aliases.
 
 ## Left open
 

@@ -12,7 +12,11 @@ import (
 	"syncset/internal/httpapi/apitest"
 )
 
-const aliasRequestsPerSeed = 250
+const (
+	aliasRequestsPerSeed = 250
+	// mustExist is only in a request's last action. With two invalid actions, the servers can report different ones.
+	mustExist = `,"must_exist":true`
+)
 
 // TestDifferentialAliases sends random changes of indices, aliases and write blocks, and requests through them, to both
 // servers. It uses $SYNCSET_OPENSEARCH_URL and $SYNCSET_DIFFERENTIAL_SEEDS as TestDifferential does.
@@ -107,7 +111,7 @@ func (g aliasGenerator) generateAction() string {
 	if g.IntN(2) == 0 {
 		return fmt.Sprintf(`{"add":{"index":%q,"alias":%q%s}}`, index, g.pickAlias(), g.pickText("", "", `,"is_write_index":true`, `,"is_write_index":false`))
 	}
-	alias, option := g.pickText(g.pickAlias(), g.prefix+"a*"), g.pickText("", "", `,"must_exist":true`, `,"must_exist":false`)
+	alias, option := g.pickText(g.pickAlias(), g.prefix+"a*"), g.pickText("", "", mustExist, `,"must_exist":false`)
 	if strings.Contains(index+alias, "*") && strings.Contains(option, "false") {
 		option = "" // OpenSearch would then remove nothing, unless each index has an alias of exactly that name.
 	}
@@ -123,14 +127,14 @@ func (g aliasGenerator) generateRequest() (requestLine, body string) {
 		{"PUT /" + g.pickIndex() + "/_alias/" + name, "{" + options + "}"},
 		{"DELETE /" + g.pickIndex() + "/_alias/" + g.pickAlias(), ""},
 		{"POST /_aliases", `{"actions":[` + g.generateAction() + `]}`},
-		{"POST /_aliases", `{"actions":[` + g.generateAction() + "," + g.generateAction() + `]}`},
+		{"POST /_aliases", `{"actions":[` + strings.ReplaceAll(g.generateAction(), mustExist, "") + "," + g.generateAction() + `]}`},
 		{"POST /_aliases", fmt.Sprintf(`{"actions":[{"add":{"index":%q,"alias":%q}},{"remove_index":{"index":%[2]q}}]}`, g.pickIndex(), g.pickAlias())},
 		{g.pickText("GET", "HEAD") + " /_alias/" + g.pickText(name, g.prefix+"a*", name+","+g.pickAlias()), ""},
 		{"GET /" + name + "/_alias" + g.pickText("", "/"+g.pickAlias()), ""},
 		{"GET /_cat/aliases/" + g.prefix + "*?format=json&s=alias,index", ""},
 		{"HEAD /" + name, ""},
 		{"PUT /" + name + "/_block/write", ""},
-		{"PUT /" + g.pickText(name, g.prefix+"*") + "/_settings", `{"index.blocks.write":false}`},
+		{"PUT /" + g.pickText(name, g.prefix+"*") + "/_settings?allow_no_indices=true", `{"index.blocks.write":false}`},
 		{"PUT /" + name + "/_doc/1?refresh=true&require_alias=" + g.pickText("true", "true", "false"), "{}"},
 		{"POST /" + name + "/_bulk?refresh=true&require_alias=true", `{"index":{"_id":"2"}}` + "\n{}\n"},
 		{"DELETE /" + name + "/_doc/1?refresh=true", ""},

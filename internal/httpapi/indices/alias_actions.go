@@ -238,18 +238,21 @@ func (p *aliasPlan) getAliases(index *protocol.Index) []*protocol.Alias {
 	return slices.Clone(index.Aliases)
 }
 
-// removeAliases matches the aliases that index had before the request, as OpenSearch does. With must_exist and no such
+// removeAliases matches the aliases that index had before the request, as OpenSearch does. With must_exist=false and no such
 // match, it takes the action's terms as names, and so also removes what an earlier action has added.
 func (p *aliasPlan) removeAliases(index *protocol.Index, action *aliasAction) (hasMatch bool) {
 	names := catalog.ListAliasNames(selectAliases(index, action.aliases))
-	if len(names) == 0 && action.mustExist != nil {
+	isRequired := action.mustExist != nil && *action.mustExist
+	if len(names) == 0 && isRequired {
+		p.requiredAliases = action.aliases
+	} else if len(names) == 0 && action.mustExist != nil {
 		names = action.aliases
 	}
 	for _, name := range names {
 		aliases := p.getAliases(index)
 		if position, exists := slices.BinarySearchFunc(aliases, name, protocol.CompareAliasName); exists {
 			p.aliases[index.Name] = slices.Delete(aliases, position, position+1)
-		} else if action.mustExist != nil && *action.mustExist {
+		} else if isRequired {
 			p.requiredAliases = action.aliases
 		}
 	}
