@@ -32,6 +32,18 @@ A block needs no such record, because a repeated request waits for the same inde
   a confirmation without the state or before earlier writes commit, and no wait for a shard whose primary is down. The simulator has one index, so the record of unfenced aliases is tested only over HTTP.
 - Random requests against OpenSearch 3.5.0 corrected three wrong guesses: a `remove` matches the aliases from before the request, but with `must_exist` it also sees earlier actions; `must_exist` applies to each index; and a new index's name is checked before its aliases.
 
-## Left open
+## Requests that ask no shard of the alias
 
-A pattern can miss an alias that its process has not heard of, because no shard of the alias is asked. Raising the catalog version for each new alias would close that, and would make alias changes wait for the witnesses.
+The fence alone let an outdated process answer a pattern, or a name with `ignore_unavailable`, without a new alias's documents, and answer 400 for an alias that had since got a write index. So an alias change also raises the catalog version,
+and waits for the witnesses. Exports and the feed use that check too, in place of a version in their reads.
+
+## Cost for a request that names an index
+
+Instructions per request in `BenchmarkRequest`, counted with Cachegrind, because the machine was too busy for timings. They cover the HTTP layer, not the primary's two comparisons. Allocations did not change.
+
+| Request | Before aliases | After |
+|---|---|---|
+| Create | 34,945 | 34,926 |
+| Get | 19,825 | 20,004 |
+| History of 10 | 47,368 | 47,879 |
+| `_bulk` of 100 | 2,229,265 | 2,239,521 |

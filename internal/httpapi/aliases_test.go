@@ -217,3 +217,25 @@ func TestAliasChangeNeedsTheRoleAdminOnEveryAffectedName(t *testing.T) {
 	}
 	startServerWithGrants(t, backend, "admin:new", "admin:old", "admin:scans").RequireStatus(200, "PUT /new/_alias/scans", `{"is_write_index":true}`)
 }
+
+// No shard of the alias is asked in these requests, so only the catalog check can reveal it.
+func TestOutdatedProcessFindsANewAliasByAPattern(t *testing.T) {
+	client, backend := startAliasServer(t)
+	client.RequireStatus(201, "PUT /new/_doc/1", "{}")
+	outdated := backend.GetState()
+	client.RequireStatus(200, "PUT /new/_alias/parcels", "")
+	for _, requestLine := range []string{"GET /par*/_count", "GET /parcels/_count?ignore_unavailable=true"} {
+		backend.SetKnownState(outdated)
+		requireField(t, client.RequireStatus(200, requestLine, ""), "count", "1")
+	}
+}
+
+func TestOutdatedProcessWithoutControllersExportsNoEarlierIndexOfAnAlias(t *testing.T) {
+	client, backend := startAliasServer(t)
+	outdated := backend.GetState()
+	client.RequireStatus(200, "POST /_aliases", swapToNew)
+	backend.SetKnownState(outdated)
+	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
+	client.RequireStatus(503, "GET /_syncset/export/scans", "")
+	client.RequireStatus(503, "GET /_syncset/changes/scans", "")
+}

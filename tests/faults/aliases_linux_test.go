@@ -97,3 +97,16 @@ func TestOldIndexIsFinalAfterASwapWithPausedProcesses(t *testing.T) {
 	f.RequireGreen()
 	f.requireNodeBody(operator, http.MethodGet, "/old/_count?timeout=60s", "", string(finalCount))
 }
+
+func TestNewAliasIsUnacknowledgedUntilTheWitnessesKnowIt(t *testing.T) {
+	t.Parallel()
+	f := startAliasFixture(t, devcluster.Options{NodeCount: 4, ControllerFlags: unnoticedPartitionFlags}, 1)
+	operator, others := f.GetNodes()[0], f.GetNodes()[1:]
+	heal := f.network.BlockBothWays(others, append(processes{operator}, f.GetControllers()...))
+	f.requireNodeBody(operator, http.MethodPut, "/old/_alias/history?timeout=3s", "", `"acknowledged":false`)
+	heal()
+	f.requireNodeBody(operator, http.MethodPut, "/old/_alias/history?timeout=60s", "", `"acknowledged":true`)
+	for _, node := range others {
+		f.requireNodeBody(node, http.MethodGet, "/hist*/_count?timeout=60s", "", `"count":4`)
+	}
+}

@@ -205,7 +205,9 @@ func (e *editor) changeAliases(change *protocol.AliasChange) *protocol.ChangeRes
 	if err != nil {
 		return refuseInvalid("%v", err)
 	}
-	e.startAliasFences(scope)
+	if e.startAliasFences(scope); len(scope.Aliases) > 0 {
+		e.aliasChangeCount++
+	}
 	for _, index := range replacements {
 		if index.Deletion != nil {
 			e.deleteIndex(index.Uuid, true)

@@ -78,6 +78,7 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	e.ClusterID, e.Version, e.CommandID = delta.ClusterId, delta.Version, delta.CommandId
 	e.ClusterVersion, e.RequiredVersion = delta.ClusterVersion, delta.RequiredVersion
 	e.RetentionClock, e.SnapshotDeletionCount = time.Duration(delta.RetentionClockNs), delta.SnapshotDeletionCount
+	e.aliasChangeCount = delta.AliasChangeCount
 	e.lastIncarnation, e.lastShardID, e.lastCopyID = delta.LastIncarnation, delta.LastShardId, delta.LastCopyId
 	applyRecords(&e.nodes, delta.Nodes, (*protocol.Node).GetId, delta.DeletedNodeIds)
 	applyRecords(&e.indices, delta.Indices, (*protocol.Index).GetName, delta.DeletedIndexNames)
@@ -117,7 +118,7 @@ func (s *State) buildDeltaHeader(baseVersion uint64) *protocol.StateDelta {
 		FormatVersion: FormatVersion, ClusterId: s.ClusterID, BaseVersion: baseVersion, Version: s.Version, CommandId: s.CommandID,
 		LastIncarnation: s.lastIncarnation, LastShardId: s.lastShardID, LastCopyId: s.lastCopyID,
 		ClusterVersion: s.ClusterVersion, RequiredVersion: s.RequiredVersion, RetentionClockNs: int64(s.RetentionClock),
-		SnapshotDeletionCount: s.SnapshotDeletionCount,
+		SnapshotDeletionCount: s.SnapshotDeletionCount, AliasChangeCount: s.aliasChangeCount,
 	}
 }
 

@@ -44,6 +44,8 @@ type State struct {
 	lastIncarnation uint64
 	lastShardID     protocol.ShardID
 	lastCopyID      protocol.CopyID
+	// aliasChangeCount is part of the catalog version.
+	aliasChangeCount uint64
 	// stamps has each node's highest committed stamp. A change to it keeps Version, and is in no delta.
 	stamps map[protocol.NodeID]*protocol.DiskStamp
 	// gaps has one entry for each recovery of the control plane, oldest first.

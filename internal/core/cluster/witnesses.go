@@ -6,9 +6,9 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// GetIndexListVersion returns a number that rises with each new index and each witness epoch.
+// GetIndexListVersion returns a number that rises with each new index, each change of aliases and each witness epoch.
 func (s *State) GetIndexListVersion() uint64 {
-	return s.lastShardID + s.Witnesses.GetEpoch()
+	return s.lastShardID + s.aliasChangeCount + s.Witnesses.GetEpoch()
 }
 
 // GetReadQuorumSize returns how many of a witness group's groupSize nodes must answer a catalog check.
@@ -19,6 +19,18 @@ func GetReadQuorumSize(groupSize int) int {
 // GetWriteQuorumSize returns the fewest nodes of a witness group that intersect every read quorum.
 func GetWriteQuorumSize(groupSize int) int {
 	return groupSize - GetReadQuorumSize(groupSize) + 1
+}
+
+// ListAwaitedWitnesses returns the nodes without hasApplied of each group that has no write quorum with it. Once there
+// are none, no catalog check passes on a process that lacks what those nodes have applied.
+func (s *State) ListAwaitedWitnesses(hasApplied func(protocol.NodeID) bool) (awaited []protocol.NodeID) {
+	for _, group := range slices.Concat(s.Witnesses.GetGroups(), s.Witnesses.GetPreviousGroups()) {
+		remaining := slices.DeleteFunc(slices.Clone(group.NodeIds), hasApplied)
+		if len(group.NodeIds)-len(remaining) < GetWriteQuorumSize(len(group.NodeIds)) {
+			awaited = append(awaited, remaining...)
+		}
+	}
+	return awaited
 }
 
 func (e *editor) startWitnessEpoch(layout *protocol.WitnessLayout) *protocol.ChangeResult {

@@ -1190,6 +1190,7 @@ type StateDelta struct {
 	Repositories           []*Repository    `protobuf:"bytes,50,rep,name=repositories,proto3" json:"repositories,omitempty"`
 	DeletedRepositoryNames []string         `protobuf:"bytes,51,rep,name=deleted_repository_names,json=deletedRepositoryNames,proto3" json:"deleted_repository_names,omitempty"`
 	SnapshotDeletionCount  uint64           `protobuf:"varint,52,opt,name=snapshot_deletion_count,json=snapshotDeletionCount,proto3" json:"snapshot_deletion_count,omitempty"`
+	AliasChangeCount       uint64           `protobuf:"varint,250,opt,name=alias_change_count,json=aliasChangeCount,proto3" json:"alias_change_count,omitempty"`
 	// Only a controller's Raft snapshot has them.
 	Stamps        *NodeStamps `protobuf:"bytes,190,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1443,6 +1444,13 @@ func (x *StateDelta) GetSnapshotDeletionCount() uint64 {
 	return 0
 }
 
+func (x *StateDelta) GetAliasChangeCount() uint64 {
+	if x != nil {
+		return x.AliasChangeCount
+	}
+	return 0
+}
+
 func (x *StateDelta) GetStamps() *NodeStamps {
 	if x != nil {
 		return x.Stamps
@@ -1582,7 +1590,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"Leadership\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
-	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"\xa9\v\n" +
+	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"\xd8\v\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1619,7 +1627,8 @@ const file_command_proto_rawDesc = "" +
 	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\x127\n" +
 	"\frepositories\x182 \x03(\v2\x13.syncset.RepositoryR\frepositories\x128\n" +
 	"\x18deleted_repository_names\x183 \x03(\tR\x16deletedRepositoryNames\x126\n" +
-	"\x17snapshot_deletion_count\x184 \x01(\x04R\x15snapshotDeletionCount\x12,\n" +
+	"\x17snapshot_deletion_count\x184 \x01(\x04R\x15snapshotDeletionCount\x12-\n" +
+	"\x12alias_change_count\x18\xfa\x01 \x01(\x04R\x10aliasChangeCount\x12,\n" +
 	"\x06stamps\x18\xbe\x01 \x01(\v2\x13.syncset.NodeStampsR\x06stamps\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

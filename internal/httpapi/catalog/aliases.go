@@ -73,7 +73,9 @@ func (c *IndexResolver) ResolveAlias(call *rest.Call, name string, isWrite bool)
 		case !c.HasAliasIndex(name, isAllowed):
 			return nil, stateVersion, call.NewForbiddenError(name)
 		case !isRefreshed: // No shard sees the request, so none would reveal a change.
-			c.TryRefreshState()
+			if err := c.ConfirmIndices(call.GetDeadline()); err != nil {
+				return nil, stateVersion, err
+			}
 		case isWrite:
 			return nil, stateVersion, rest.NewArgumentError("no write index is defined for alias [%s]; set [is_write_index] on one of its indices", name)
 		default:
@@ -93,7 +95,9 @@ func (c *IndexResolver) FindAliasedIndex(call *rest.Call, name string) (index *p
 			return index, err
 		}
 	}
-	c.TryRefreshState()
+	if _, err := c.ConfirmIndexList(call.GetDeadline()); err != nil {
+		return nil, err
+	}
 	switch index, aliasVersion, err := c.ResolveAlias(call, name, false); {
 	case aliasVersion == 0:
 		return nil, ErrAliasChanged

@@ -56,6 +56,25 @@ func (c *IndexResolver) FenceIndices(indices []*protocol.Index, deadline time.Ti
 	return state.Version, c.WaitForShards(shardIDs, state.Version, deadline) && c.waitForDeletions(indices, deadline)
 }
 
+// WaitForWitnesses reports whether, by the deadline, every catalog check requires this process's current list of indices and aliases.
+func (c *IndexResolver) WaitForWitnesses(deadline time.Time) bool {
+	stateVersion := c.GetState().Version
+	hasApplied := func(node protocol.NodeID) bool {
+		version, isKnown := c.appliedVersions.Load(node)
+		return isKnown && version.(uint64) >= stateVersion
+	}
+	for {
+		awaited := c.GetState().ListAwaitedWitnesses(hasApplied)
+		if len(awaited) == 0 || time.Now().After(deadline) {
+			return len(awaited) == 0
+		}
+		for _, node := range awaited {
+			c.startVersionQuery(node)
+		}
+		time.Sleep(propagationQueryInterval)
+	}
+}
+
 // waitForDeletions reports whether none of indices is being deleted at some time before the deadline.
 func (c *IndexResolver) waitForDeletions(indices []*protocol.Index, deadline time.Time) bool {
 	_, areComplete := c.WaitForState(deadline, func(state *cluster.State) bool {

@@ -63,7 +63,7 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	s.aliasVersion = catalog.GetAliasVersion(call, state)
 	needsCheck := !isListConfirmed && (s.aliasVersion != 0 || catalog.AllowsMissingIndices(call) || countIndices(reads) < len(indices))
 	result, err := h.executeReads(call, s, reads, needsCheck)
-	if confirmed := h.catalog.GetState(); err == nil && needsCheck && confirmed.GetLastShardID() != state.GetLastShardID() {
+	if confirmed := h.catalog.GetState(); err == nil && needsCheck && confirmed.GetIndexListVersion() != state.GetIndexListVersion() {
 		if current, expansionError := catalog.ExpandIndices(call, confirmed); expansionError != nil || !slices.Equal(current, indices) {
 			err = errIndicesChanged
 		}

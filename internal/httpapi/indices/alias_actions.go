@@ -140,7 +140,7 @@ func (h *handlers) applyAliasActions(call *rest.Call, actions ...*aliasAction) e
 	if call.DescribeChange("aliases", strings.Join(names, ",")); len(plan.deletedNames) > 0 {
 		call.DescribeChange("deleted_indices", strings.Join(plan.deletedNames, ","))
 	}
-	isAcknowledged := h.catalog.FenceAliases(append(names, plan.deletedNames...), call.GetDeadline())
+	isAcknowledged := h.catalog.FenceAliases(append(names, plan.deletedNames...), call.GetDeadline()) && h.catalog.WaitForWitnesses(call.GetDeadline())
 	if isAcknowledged && !plan.hasEffect && len(plan.missingAliases) > 0 {
 		return newAliasesMissingError(plan.missingAliases)
 	}
