@@ -36,6 +36,11 @@ The cluster had two cores at a raised priority, and its data in memory. Other pr
 
 Both variants were worse, and were not kept. The unchanged release also failed to drain at the default rate, in a run that began on an almost idle machine.
 
+**Third attempt.** With [one queue for new connections](connection-admission.md), four idle cores drained the default load after 10, 10 and 10 s, against over 18, 14 and 10 s before.
+Two cores of a busy machine served about 5,000 of the 6,000 requests per second, and did not drain in 30 s. A trace showed why: 13,000 waiting clients time out at 2,600 per second, the nodes complete 2,400 handshakes per second,
+and most clients then reconnect to their first node. So about half of the probes fail, and each failure makes that node's clients reconnect.
+Serving the oldest first while none times out nearly drained in one run, and not in a second. It was not kept.
+
 **Not tried.** A separate listener for health checks, and a handshake queue per source address. Both need clients or addresses other than the scenario's.
 
 **Test.** The script `cluster-pause` in `tests/knownbugs`, which is expected to fail. It gives the cluster one core and a quarter of the rate. In one run each, 15,000 clients did not drain in 100 s, and 200 did in about 8 s.

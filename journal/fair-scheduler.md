@@ -1,6 +1,6 @@
 # One scheduler with fair shares
 
-This replaces the admission limit of [flow-control.md](flow-control.md) and the bulk window of [background-work.md](background-work.md).
+[The limit's experiments](limit-experiments.md) have changed since. This replaces the admission limit of [flow-control.md](flow-control.md) and the bulk window of [background-work.md](background-work.md).
 
 ## Problem
 

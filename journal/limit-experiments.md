@@ -27,6 +27,23 @@ This changes how [the scheduler](fair-scheduler.md) judges its own limit. The fi
 
 The first three changes were not measured separately. The last row is the gain of the last change alone, and restores the tests' bound of 20 ms above the idle latency.
 
+## On real processes
+
+`benchmarks/interference.sh` ran three nodes on 12 cores of an idle machine, three times each and alternately. It measured the first form of this design, together with the event loop's stripes.
+
+| 1,000 requests per second, ms | `937dbc85` | First form |
+|---|---|---|
+| Median beside 500 connections of `depot-batches` | 46, 47, 45 | **55, 64, 54** |
+| p99 then | 82, 90, 87 | **99, 128, 99** |
+| p99 alone | 3.8, 3.2, 3.6 | 3.3, 4.4, 2.9 |
+| p99 beside a hot shard | 21, 18, 17 | 20, 16, 15 |
+| Median then | 5.1, 4.8, 5.2 | 3.8, 4.0, 3.9 |
+
+**What failed:** that form applied the threshold of 80% to every halving. One process that halves alone cannot lower a shared queue's latency that much, so it raised its target, and a trace showed another left with a thirtieth of its throughput for 3 s.
+The model's senders move in step, and never showed it. With the fix, one run on a busy machine had a median of 27 ms instead of 72, at a target of 25 ms. **The fix was not measured on an idle machine.**
+
+**A hot shard still raises the others' p99 four- to sixfold, against a target of two.** Its requests' wait for the scheduler no longer lengthens the batch interval, which may explain the lower median.
+
 | Option | Why it was not chosen |
 |---|---|
 | A target of twice the lowest latency | Not built again: senders learn each other's queue, and raise each other's targets |

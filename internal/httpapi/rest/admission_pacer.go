@@ -16,8 +16,10 @@ const (
 	// An episode therefore lasts while a quarter of the paced connections time out, and a few timeouts have little effect.
 	episodeExtension   = 4 * responsesPerCheck * pacingInterval
 	maxEpisodeDuration = 5 * time.Second
-	// A response is slow from 1/slowLatencyDivisor of the lowest latency of an abandoned request.
+	// A response is slow from 1/slowLatencyDivisor of the lowest latency of an abandoned request, and at least minSlowLatency.
+	// That latency can be far below the timeout, which includes the wait in the kernel's backlog.
 	slowLatencyDivisor = 4
+	minSlowLatency     = 50 * time.Millisecond
 	// Admissions are paced while over 1/slowShareDivisor of the responses are slow.
 	slowShareDivisor = 8
 	// verdictDuration bounds how long that verdict outlasts the responses, which come in batches.
@@ -55,7 +57,7 @@ func (p *admissionPacer) observeResponse(now time.Time, latency, admissionWait t
 func (p *admissionPacer) extendEpisode(now time.Time, abandonedLatency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	slowLatency, remaining := int64(abandonedLatency/slowLatencyDivisor), max(0, p.episodeEndTime.Sub(now))
+	slowLatency, remaining := int64(max(abandonedLatency/slowLatencyDivisor, minSlowLatency)), max(0, p.episodeEndTime.Sub(now))
 	if remaining == 0 || p.slowLatency.Load() == 0 || slowLatency < p.slowLatency.Load() {
 		p.slowLatency.Store(slowLatency)
 	}
