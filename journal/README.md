@@ -118,6 +118,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [The cost of reads, and the missed targets](read-cost.md)
 - [Pages of long histories](history-pages.md), [lookups in cold partitions](cold-reads.md) and [memory beyond the budget](memory-budget.md)
 - [One scheduler with fair shares](fair-scheduler.md)
+- [A lower limit must keep the throughput](limit-experiments.md)
+- [One queue for new connections](connection-admission.md)
 - [Flow control: wait before refusing](flow-control.md)
 - [Overload, bulk pacing and false verdicts](overload.md)
 - [Overload that outlasts its cause](metastable-overload.md)

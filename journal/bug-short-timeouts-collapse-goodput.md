@@ -5,7 +5,7 @@
 `syncset scenario overload --nodes 3 --request-timeout 300ms` offers twice the capacity over 12,000 connections. `secure-overload` does that with TLS.
 
 **The collapse is fixed.** Nearly every request was the first of its connection, and waited in order of arrival until its client had left. 3 to 12% of the capacity was served, and 1% with TLS.
-With [one queue for new connections](connection-admission.md), it is 61 to 68%, and 34 to 58% with TLS.
+With [one queue for new connections](connection-admission.md), it is 61 to 68%, and 35 to 59% with TLS.
 
 **What remains.**
 

@@ -35,7 +35,7 @@ Answering 429 instead was not built either: a refusal costs about as much as a d
 | Goodput / capacity | `937dbc85` | After | Target |
 |---|---|---|---|
 | Timeout of 300 ms | 0.05, 0.03, 0.12 | 0.61, 0.64, 0.68 | 0.7, **missed** |
-| The same with TLS | 0.00, 0.01, 0.01 | 0.34, 0.51, 0.58 | 0.7, **missed** |
+| The same with TLS | 0.00, 0.01, 0.01 | 0.35, 0.52, 0.59 | 0.7, **missed** |
 | Timeout of 5 s | 0.74, 0.91, 0.89 | **0.72, 0.81, 0.75** | 0.9, **missed** |
 | Capacity in that last row, thousands per second | 37, 52, 52 | 52, 55, 65 | |
 | Goodput in that last row, thousands per second | 27, 47, 46 | 37, 44, 49 | |

@@ -16,7 +16,7 @@ func selectFewConnections(options *scenario.Options) {
 
 func TestSaturationLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"overload", "hot-shard", "sustained-load", "burst"} {
+	for _, name := range []string{"overload", "secure-overload", "hot-shard", "sustained-load", "burst"} {
 		t.Run(name, func(t *testing.T) {
 			report := runSmallScenario(t, name, func(options *scenario.Options) {
 				if selectFewConnections(options); name == "burst" {
