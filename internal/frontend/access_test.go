@@ -77,6 +77,7 @@ func forEachRequest(options Options, visit func(route rest.Route, requestLine, b
 	bodies := map[string]string{
 		"index": "{}", "create": "{}", "update": `{"doc":{"a":1}}`, "indices.put_settings": `{"number_of_replicas":1}`,
 		"bulk": `{"delete":{"_index":"private","_id":"1"}}` + "\n", "mget": `{"docs":[{"_index":"private","_id":"1"}]}`,
+		"indices.update_aliases": `{"actions":[{"add":{"index":"private","alias":"public-alias"}}]}`,
 	}
 	for _, route := range httpapi.NewRoutes(buildAPIOptions(options)) {
 		for _, path := range route.Paths {
