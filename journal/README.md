@@ -47,6 +47,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Flapping nodes](flapping-nodes.md)
 - [Placement](placement.md)
 - [Placement by free space](placement-by-free-space.md)
+- [Placement by load, without returns](placement-by-load.md)
+- [One allocator for disk space](disk-space.md)
 - [Lost racks](lost-racks.md)
 - [Batching control-plane changes](control-plane-batching.md)
 - [Node sessions with the leader](control-plane-sessions.md)

@@ -1,13 +1,11 @@
-# A rebuild sends the partitions of an often overwritten index again (open)
+# After a purged deletion, a rebuild sends the cleaned partitions again (open)
 
-**Found by** [a model-run test](test-of-rebuilds.md). A node that missed about 8% of a copy should receive at most 30% of it. It received 12% if every write created a document,
-but 34 to 68% if 30 to 60% of the writes were overwrites. With 30% overwrites, a new primary repeated 22% of an interrupted transfer, where at most 10% is the goal. No data is lost.
+**Found by** [a model-run test](test-of-rebuilds.md), for any index with many overwrites. [Bases](rebuilds.md#runs-instead-of-hashes) fixed that, and left this case. No data is lost.
 
-**Cause**, from reading the code. The target recognizes a table by its hash. A merge that cleans a partition omits the records that later runs have replaced by then,
-and each copy starts it at its own time, so the copies' files differ from then on. A partition is cleaned once a third of it is garbage.
-After a `_forcemerge` that found nothing to remove from it, its first overwrite is enough, because `needsForcedMerge` cannot tell when the garbage arose.
+**Trigger.** A document is deleted while the node is down, and its tombstone is purged before the node returns, by default after 24 hours.
 
-**No fix was attempted.** The primary could log an entry that makes all copies clean a partition as of the same `seq_no`. A partition that is cleaned while the node is down would still be sent.
-To avoid that too, the target would have to keep its own files for a range of `seq_no`, after it has proven that their history is the primary's.
+**Cause.** The primary may no longer have any record of that key, so it cannot hide the target's old one. The target then keeps only the files that the primary also has, and the two have cleaned their partitions at different times.
 
-**Test.** `tests/knownbugs/testdata/gaps/cleaned-partitions-are-sent-again/repro.py` is expected to fail. It measured 45% and 37%, and 15% with `--control`.
+**No fix was attempted.** The primary could send the `seq_no`s of the runs that it has cleaned since, and the target could filter its own runs by them.
+
+**Test.** `tests/knownbugs/testdata/gaps/cleaned-partitions-are-sent-again/repro.py` is expected to fail. It measured 62%, and 16% with `--control`.

@@ -12,7 +12,7 @@
 | The retained log and the scrub follow the disk | Ported |
 | The memory budget is half of the machine | Changed; see below |
 | Resumable transfers, held runs, and smaller first partitions without a retention | Ported, with [some changes](rebuilds.md#changes-in-the-port) |
-| The adaptive transfer rate | Not ported; see [the plan](rebuilds.md#plan-for-what-is-not-built) |
+| The adaptive transfer rate | Not ported; see [rebuilds](rebuilds.md#what-is-not-built) |
 | Progress of `verify` and `_forcemerge`, the ballast, a gateway's `GOGC`, and Reno in place of BBR | Not ported |
 
 ## The default memory budget

@@ -22,7 +22,7 @@ A node's utilization is the size of its copies, planned moves included, divided 
 - Above the high limit, a node's copies move to nodes that stay at least 5 points emptier.
 - A move for load may bring its target only to the low limit, or to the source's utilization if that is 10 points below the high limit. It waits for a new leader's first disk reports, since every node looks empty before them.
 
-Primaries take no more space than replicas, so they are still balanced by number. Load is the number of an index's copies, not measured traffic.
+Primaries take no more space than replicas, so they are still balanced by number. Load was the number of an index's copies; [a later change](placement-by-load.md) measures it, and ends the returns below.
 
 ## Results
 

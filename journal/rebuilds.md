@@ -28,15 +28,61 @@ The target reads each linked table to check its hash. A bad one fails that attem
 
 With real processes, a node that missed 9% of a copy of 17.8 MB received 2.03 MB, or 11%. Partitions were 1 MiB. [A later test](test-of-rebuilds.md) measured copies of 300 MB, also with overwrites.
 
-Limits, from reading the code:
+## Runs instead of hashes
 
-- A partition that a copy has cleaned of garbage, which each copy does at its own time, has other hashes and is sent whole. So is the open partition, which can be all of a copy below `--min-partition-size`.
-- On a disk without room for a second copy of the shard, the node still deletes the outdated copy first, because placement reserves the whole size.
-- The hash checks yield to requests, but have no rate limit. Their effect on the p99 is unknown.
+Hashes failed with overwrites. Each copy cleans a partition at its own time, so the files differ, and so do all files of the open partition.
 
-## Plan for what is not built
+| Option | Result |
+|---|---|
+| A log entry that makes all copies clean at the same `seq_no` | Not built. It does not help a node that is down during the cleaning, nor the open partition |
+| Send a bitmap of the `seq_no`s in each run, and let the target filter its own | Not built. It is exact also after a purge, but both sides read and the target rewrites the whole copy |
+| Keep the target's runs, and send the records after them (chosen) | Nothing is read on the sender but the one run that spans the boundary |
 
-1. **Rate.** `79917b8` has `internal/recovery/adaptive_rate.go`, which raises the transfers' limiters while the log's syncs stay fast. Feed it the latency of clients' requests as well, so that it also notices a busy network, and charge the hash checks to a limiter that it controls.
-2. **Replicas as sources.** Closed partitions are the same files on all copies, so a target can stage them from any in-sync member before the primary's offer, and the primary then sends only the rest. That needs a service that returns a table by its hash, and no change to replication: the primary's manifest still decides what is installed.
-   The target should prefer the member with the fewest outgoing transfers, and that member must hold its runs meanwhile.
-3. **Space.** Report the size of an outdated copy's closed partitions as already received, so that a nearly full node keeps them.
+The target offers **bases**: the staged first runs of its outdated copy, and of the last interrupted transfer. A base through B gives the right copy together with the sender's records after B, on two conditions.
+
+1. The sender's lineage contains the position of the base's *copy*, not only B. That copy's merges have removed records that entries after B replaced.
+2. The sender's purge and expiry horizons are at most B. Its merges remove an invisible record if none of its own earlier runs has the key, but the base may still have it.
+
+The run that spans B goes through the record stream, without its older records. That stream cannot resume, so the run is sent as files if three quarters of it are new.
+
+`TestRandomIncrementsMatchModel` mixes forks, purges, expiries, force merges, interruptions and new senders. It fails without either horizon, and without the lineage.
+
+These are single runs on real processes, with 10,000 documents of 8 KB, copies of about 95 MB and partitions of at least 2 MiB. `verify` passed after each. The node missed the last 8% of the writes, which with overwrites are more than 8% of the copy.
+
+| Sent, in % of the copy | Hashes only | With bases | Goal |
+|---|---|---|---|
+| Return, only new documents | Not run | 8.0 | 30 |
+| Return, 30% overwrites | 17.5 | 9.4 | 30 |
+| Return, 60% overwrites | 63.8 | 16.5 | 30 |
+| Return, 60% overwrites, no closed partition | 100 | 15.3 | 30 |
+| Primary killed at 30 to 95%, 60% overwrites, a different memory budget on each node | 124 to 128, in 3 runs | 100.0 to 100.3, in 5 runs | 110 |
+
+The first runs of the last row proved nothing: with equal budgets and one client, all copies flush and clean at the same entries, and their files are likely equal. With different budgets, 13 to 35% of the bytes differed.
+A new primary still repeats the interrupted run if its own differs. The largest file there was 11% of the copy, and a copy without a closed partition can be one run.
+
+## Replicas as senders
+
+We guessed that replicas would add nothing, because the 8 peers of a lost node hold both its shards' primaries and their replicas. But the primaries are spread unevenly among those.
+`BenchmarkTransferDurations` runs the real planner on 24 nodes with 3,000 shards and 5 TB each, and shares each node's rates fairly among its transfers. It models no disk and no client.
+
+| At 100 MB/s into each node | Hours | Lower bound |
+|---|---|---|
+| A lost node, primaries only | 3.4 to 3.6, by the model's time step | 1.98 |
+| The same, if a node may send 200 MB/s | 2.4 | 1.98 |
+| A lost node, with handoffs to idle replicas (chosen); 412 handoffs, with the later balancing | 2.14 | 1.98 |
+| From 24 to 36 nodes: 3,005 copies | 9.95 | 9.26 |
+
+A service that returns tables by hash from any member was not built: cleaned partitions have no common hash. A handoff needs no new protocol, and works with both releases.
+The planner adds the copy first and counts it against the replica's node, and hands off in its next pass. The other order would hand off every waiting shard, since none would yet count.
+
+## Two copies of 10 GB down
+
+`syncset scenario two-copies-down --copy-size 10GiB --duration 8s --baseline 3s --warm-up 2s` ran once, on 32 idle cores, with 3,000 requests/s on the one shard. Its four outages killed both replicas, or the primary and a replica.
+The longest waits of any request, from the kill until after the return, were 114, 113, 94 and 107 ms. Only the clients of the killed nodes saw errors, and nothing was lost.
+
+## What is not built
+
+- After [a purged deletion](bug-cleaned-partitions-are-sent-again.md), only equal files are kept.
+- The manifest of an interrupted transfer is in memory. If the target restarts and the primary changes, only equal files are kept.
+- On a disk without room for a second copy of the shard, the node still deletes the outdated copy first. It could report that copy's size as already received.
+- The target reads all of its base to check the hashes, so a return takes at least that long.

@@ -9,7 +9,7 @@ It used real processes on a busy machine, and each figure is from one run. The c
 |---|---|
 | A staged table with trailing bytes passed its hash check and was installed. The new copy was then damaged, and was rebuilt again | Fixed: the file must have the table's size. `TestStagedTableWithTrailingBytesIsSentAgain` |
 | `_forcemerge` took 30 s after a returning copy had been replaced, because the log stayed pinned for its old id | Fixed: a copy that is no longer listed loses its pin. The request now takes 7 s, most of which is the check before the old copy's deletion. `TestLogErasureWaitsOnlyUntilTheFollowerIsReplaced` |
-| With many overwrites, a rebuild sends more than its goal allows | [Open](bug-cleaned-partitions-are-sent-again.md) |
+| With many overwrites, a rebuild sends more than its goal allows | [Fixed, except after a purge](bug-cleaned-partitions-are-sent-again.md) |
 
 ## Bytes sent
 
