@@ -32,6 +32,8 @@ type indexedBuffer struct {
 	segments []*bufferSegment
 	// size is the memory of segments, and sourceSize that of their documents.
 	size, sourceSize int
+	// visitedCount exceeds the number of records once a version that was indexed has been replaced.
+	visitedCount int
 }
 
 type bufferSegment struct {
@@ -86,8 +88,9 @@ func (p *bufferPostings) extendSegments(next indexedBuffer, definitions postings
 		return nil
 	}
 	encoder, added := postings.NewEncoder(definitions), &postings.List{}
-	next.segments, next.size, next.sourceSize = slices.Clone(previous.segments), previous.size, previous.sourceSize
+	next.segments, next.size, next.sourceSize, next.visitedCount = slices.Clone(previous.segments), previous.size, previous.sourceSize, previous.visitedCount
 	next.records.VisitChanges(previous.records, func(key protocol.Key, value []byte) bool {
+		next.visitedCount++
 		var document protocol.Document
 		if document, err = storage.DecodeValue(key, value); err == nil && document.IsLive {
 			next.sourceSize += len(key) + len(value)

@@ -50,6 +50,8 @@ type indexedSearch struct {
 	// segment is nil while the source is the run at runIndex.
 	segment  *bufferSegment
 	runIndex int
+	// hasOnlyLatest is set if no version in segment has been replaced.
+	hasOnlyLatest bool
 }
 
 // SignalDefinitions must follow a change of the results of Options.GetDefinitions.
@@ -125,7 +127,8 @@ func (s *indexedSearch) searchCopy(copyID protocol.CopyID) (err error) {
 	}
 	// The newest postings come first, because most sorts want those.
 	scan, id := s.scans[index], s.scans[index].Definition.ID
-	for _, buffer := range slices.Backward(s.buffers) {
+	for bufferIndex, buffer := range slices.Backward(s.buffers) {
+		s.hasOnlyLatest = bufferIndex == len(s.buffers)-1 && buffer.visitedCount == buffer.records.GetCount()
 		for i := len(buffer.segments) - 1; i >= 0 && err == nil; i-- {
 			s.segment, s.summary = buffer.segments[i], buffer.segments[i].summaries.Find(id)
 			err = s.collector.AddSource(scan, s)
@@ -205,6 +208,8 @@ func (s *indexedSearch) findBufferedValue(key protocol.Key) []byte {
 func (s *indexedSearch) IsCurrent(document *protocol.Document) (bool, error) {
 	if !s.view.state.IsVisible(document.SeqNo, true) {
 		return false, nil
+	} else if s.segment != nil && s.hasOnlyLatest {
+		return true, nil
 	} else if value := s.findBufferedValue(document.Key); value != nil || s.segment != nil {
 		seqNo, _ := storage.PeekValue(value)
 		return seqNo == document.SeqNo, nil
