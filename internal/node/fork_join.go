@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A step gets one thread per minWorkPerThread. With less, the wake-ups and the smaller batches cost much CPU time
-	// at loads that one thread can carry.
-	minWorkPerThread = 1200 * time.Microsecond
+	// A step gets one thread per minWorkPerThread. With more, a saturated node's iterations stay long. With less, a lightly
+	// loaded one pays for wake-ups.
+	minWorkPerThread = 150 * time.Microsecond
 	// The finished tasks predict the remaining work once they have taken 1/sampleDivisor of minWorkPerThread.
 	sampleDivisor = 8
 	// More than maxLoopThreadCount threads gain little, because a tenth of an iteration is sequential.

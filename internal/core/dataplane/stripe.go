@@ -23,6 +23,8 @@ type stripe struct {
 	// plane is read-only while stripes run.
 	plane  *Plane
 	copies *replication.StripeManager
+	// isDue is set while Plane.dueStripes lists the stripe.
+	isDue bool
 
 	// messages holds the encoded messages to all peers, in the order of segments.
 	messages link
@@ -72,18 +74,25 @@ func (p *Plane) createStripes(storage Storage, recovered []replication.Recovered
 
 // flushStripes emits everything that the copies' inputs have made due.
 func (p *Plane) flushStripes() {
-	p.dueStripes = p.dueStripes[:0]
-	for _, s := range p.stripes {
-		if s.copies.NeedsFlush() || len(s.jobs) > 0 {
-			p.dueStripes = append(p.dueStripes, s)
-		}
+	for _, index := range p.Copies.ListDueStripes() {
+		p.stripes[index].markDue()
+	}
+	for _, s := range p.dueStripes {
+		s.copies.MarkDue()
 	}
 	p.runTasks(len(p.dueStripes), p.flushDueStripe)
 	p.Copies.Flush()
-	for _, s := range p.stripes {
-		if len(s.segments)+len(s.deferredReplies)+len(s.latencies)+len(s.jobs) > 0 {
-			p.drainStripe(s)
-		}
+	for _, s := range p.dueStripes {
+		p.drainStripe(s)
+		s.isDue = false
+	}
+	p.dueStripes = p.dueStripes[:0]
+}
+
+// markDue precedes any output. It modifies nothing in a task, because that stripe is due already.
+func (s *stripe) markDue() {
+	if !s.isDue {
+		s.isDue, s.plane.dueStripes = true, append(s.plane.dueStripes, s)
 	}
 }
 
@@ -154,11 +163,13 @@ func (p *Plane) sumStripeCapacities() (totalCapacity int) {
 
 // addMessage takes the stripe's buffer with a new message at its end.
 func (s *stripe) addMessage(to protocol.NodeID, buffer []byte, expectsReply bool) {
+	s.markDue()
 	s.messages.frame, s.segments = buffer, append(s.segments, segment{peer: to, end: len(buffer), expectsReply: expectsReply})
 }
 
 // deferMessage leaves the encoding of a large or rare message to drainStripe.
 func (s *stripe) deferMessage(sendMessage func()) {
+	s.markDue()
 	s.segments = append(s.segments, segment{sendMessage: sendMessage})
 }
 
@@ -197,6 +208,7 @@ func (s *stripe) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptR
 	p := s.plane
 	readSize, writeSize := sumResultSizes(message)
 	if p.isTimed(to, message.Number) || p.isLocalResult(to, message) || readSize >= minRefusableSize || s.isLarge(writeSize) {
+		s.markDue()
 		s.deferredReplies = append(s.deferredReplies, deferredReply{to, *message})
 	} else {
 		s.addMessage(to, message.AppendTo(s.messages.frame), false)
@@ -204,13 +216,16 @@ func (s *stripe) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptR
 }
 
 func (s *stripe) ObserveLatency(node protocol.NodeID, latency time.Duration) {
+	s.markDue()
 	s.latencies = append(s.latencies, latencySample{node, latency})
 }
 
 func (s *stripe) StartLookup(job *replication.LookupJob) {
+	s.markDue()
 	s.jobs = append(s.jobs, job)
 }
 
 func (s *stripe) StartRead(job *replication.ReadJob) {
+	s.markDue()
 	s.jobs = append(s.jobs, job)
 }

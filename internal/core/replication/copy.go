@@ -70,6 +70,7 @@ func (c *shardCopy) resetTo(applied protocol.Position) {
 func (c *shardCopy) markDirty() {
 	if !c.isDirty {
 		c.isDirty = true
+		c.manager.MarkDue()
 		c.manager.dirtyCopies = append(c.manager.dirtyCopies, c)
 	}
 }

@@ -14,6 +14,7 @@ import (
 // CopyManager's other fields. Whatever modifies them, or reads a copy of another stripe, goes through runExclusively.
 type StripeManager struct {
 	*CopyManager
+	index   int
 	effects Effects
 	stripeInputs
 	primaries map[protocol.ShardID]*primary
@@ -24,6 +25,8 @@ type StripeManager struct {
 	unsyncedWrites []unsyncedWrite
 	feedSweep      feedSweep
 
+	// isDue is set while CopyManager.dueStripes lists the stripe.
+	isDue bool
 	// isFlushing is set during FlushCopies, when other stripes may be running.
 	isFlushing bool
 	// CopyManager.Flush takes these.
@@ -65,8 +68,19 @@ func (m *CopyManager) findPrimary(shard protocol.ShardID) *primary {
 	return m.findStripe(shard).primaries[shard]
 }
 
-// NeedsFlush reports whether FlushCopies has anything to do.
-func (m *StripeManager) NeedsFlush() bool {
+// ListDueStripes returns the indexes of the stripes that have got something to do since the last Flush. Only they may call FlushCopies.
+func (m *CopyManager) ListDueStripes() []int {
+	return m.dueStripes
+}
+
+// MarkDue precedes any work for FlushCopies or CopyManager.Flush. It modifies nothing during FlushCopies, because that stripe is due already.
+func (m *StripeManager) MarkDue() {
+	if !m.isDue {
+		m.isDue, m.dueStripes = true, append(m.dueStripes, m.index)
+	}
+}
+
+func (m *StripeManager) needsFlush() bool {
 	return m.hasInputs || m.isTickDue || len(m.dirtyCopies) > 0
 }
 
@@ -100,12 +114,13 @@ func (m *StripeManager) runExclusively(step func()) {
 
 // RequestBarrier makes the next CopyManager.Flush request a barrier.
 func (m *StripeManager) RequestBarrier() {
+	m.MarkDue()
 	m.needsBarrier = true
 }
 
 // getControllerMessage returns the stripe's part of the message that the next Flush sends to the control plane.
 func (m *StripeManager) getControllerMessage() *protocol.NodeMessage {
-	if m.toController == nil {
+	if m.MarkDue(); m.toController == nil {
 		m.toController = &protocol.NodeMessage{}
 	}
 	return m.toController

@@ -29,13 +29,15 @@ type queuedAttempt struct {
 // HandleAppend queues a message from a primary. It keeps message until Flush.
 func (m *CopyManager) HandleAppend(from protocol.NodeID, message *protocol.Append) {
 	s := m.findStripe(message.Shard)
-	s.appends, s.hasInputs = append(s.appends, queuedAppend{from, message}), true
+	s.appends = append(s.appends, queuedAppend{from, message})
+	s.markInput()
 }
 
 // HandleAppendReply queues a message from a follower. It keeps reply until Flush.
 func (m *CopyManager) HandleAppendReply(reply *protocol.AppendReply) {
 	s := m.findStripe(reply.Shard)
-	s.replies, s.hasInputs = append(s.replies, reply), true
+	s.replies = append(s.replies, reply)
+	s.markInput()
 }
 
 // HandleAttempt queues a forwarded request. It keeps attempt.Writes and attempt.Read. All attempts of one request
@@ -52,14 +54,17 @@ func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Atte
 		m.latestAttempts[from] = sender
 	}
 	s := m.findStripe(attempt.Shard)
-	s.attempts, s.hasInputs = append(s.attempts, queuedAttempt{sender, *attempt}), true
+	s.attempts = append(s.attempts, queuedAttempt{sender, *attempt})
+	s.markInput()
 }
 
 // HandleLogSynced reports that all appends before SyncLog(batch) are durable.
 func (m *CopyManager) HandleLogSynced(batch uint64) {
 	m.syncedBatch = batch
 	for _, s := range m.stripes {
-		s.hasInputs = s.hasInputs || len(s.unsyncedWrites) > 0 && s.unsyncedWrites[0].batch <= batch
+		if len(s.unsyncedWrites) > 0 && s.unsyncedWrites[0].batch <= batch {
+			s.markInput()
+		}
 	}
 }
 
@@ -77,7 +82,8 @@ func (m *CopyManager) HandleJobDone(job Job) {
 		job.finishJob()
 		return
 	}
-	s.jobs, s.hasInputs = append(s.jobs, job), true
+	s.jobs = append(s.jobs, job)
+	s.markInput()
 }
 
 // handleAllInputs precedes the rare inputs that are not queued, so that they do not overtake earlier ones.
@@ -85,6 +91,11 @@ func (m *CopyManager) handleAllInputs() {
 	for _, s := range m.stripes {
 		s.handleInputs()
 	}
+}
+
+func (m *StripeManager) markInput() {
+	m.hasInputs = true
+	m.MarkDue()
 }
 
 func (m *StripeManager) handleInputs() {
