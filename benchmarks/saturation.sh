@@ -13,7 +13,7 @@ directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
 # A process counts its cores when it starts.
 taskset -c "0-$((core_count - 1))" "$server" dev --nodes 3 --controllers 1 --gateways "$gateway_count" ${SECURE:+--secure} --port "$port" \
-	--node-flag=--memory-budget="${MEMORY:-4GiB}" --data-dir "$directory/cluster" >"$directory/dev.log" 2>&1 &
+	--node-flag=--memory-budget="${MEMORY:-1GiB}" --data-dir "$directory/cluster" >"$directory/dev.log" 2>&1 &
 timeout 60 sh -c "until [ -f '$directory/cluster/cluster.json' ]; do sleep 0.1; done"
 node_index=0 node_urls='' gateway_urls=''
 while read -r role pid url; do
