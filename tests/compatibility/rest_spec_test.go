@@ -35,10 +35,15 @@ type specCase struct {
 }
 
 // TestRESTSpec runs every case under $SYNCSET_REST_SPEC_DIR/test. A case that fails is skipped only
-// if it uses one of the excludedFeatures.
+// if it uses one of the excludedFeatures, or an API that the suite does not describe.
 func TestRESTSpec(t *testing.T) {
 	suite := openSuite(t, "SYNCSET_REST_SPEC_DIR")
-	runSuite(t, []fs.FS{suite}, func(testCase *specCase, _ error) string { return testCase.findExcludedFeature() })
+	runSuite(t, []fs.FS{suite}, func(testCase *specCase, err error) string {
+		if errors.Is(err, fs.ErrNotExist) {
+			return "the suite lacks the description of an API"
+		}
+		return testCase.findExcludedFeature()
+	})
 }
 
 // TestSnapshotRESTSpec runs the cases under $SYNCSET_SNAPSHOT_SPEC_DIR/test, which also use the other suite's APIs.
@@ -180,7 +185,7 @@ func (c *specCase) findDeclaredSkip() string {
 
 var supportedAPIPattern = regexp.MustCompile(`^(bulk|count|create|delete|exists|exists_source|get|get_source|index|info|mget|ping|search|update|` +
 	`cluster\.(health|get_settings|put_settings)|nodes\.info|cat\.(health|nodes|indices|shards|recovery|cluster_manager)|` +
-	`indices\.(create|delete|exists|get|get_mapping|get_settings|put_settings|refresh|(put|get|delete|exists)_index_template))$`)
+	`indices\.(create|delete|exists|get|get_mapping|get_settings|put_settings|put_alias|refresh|(put|get|delete|exists)_index_template))$`)
 
 // excludedFeatures are the deliberate differences and unsupported features of docs/migration.md. Each
 // pattern is matched against the JSON of a case's requests.

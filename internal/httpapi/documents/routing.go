@@ -203,7 +203,7 @@ func newAliasRequiredError(name string) *rest.Error {
 // checkItem returns why an item of the resolved target cannot be sent.
 func (t *target) checkItem(item *item) error {
 	switch {
-	case t.err == nil && item.requiresAlias && !t.isAlias():
+	case item.requiresAlias && !t.isAlias() && (t.err == nil || rest.ToError(t.err).Status == http.StatusNotFound):
 		return newAliasRequiredError(t.name)
 	case t.err != nil || item.routing != "" || !t.index.Settings.IsRoutingRequired:
 		return t.err
