@@ -152,3 +152,35 @@ func TestNewSenderWithOtherFilesContinuesAfterTheLastCompleteRun(t *testing.T) {
 	}
 	m.checkContents(t, target, rebuiltCopyID)
 }
+
+func TestIncrementCarriesPostings(t *testing.T) {
+	for seed := range uint64(8) {
+		random, m := rand.New(rand.NewPCG(seed, 0)), newModel(nil)
+		var definitions definitionSource
+		definitions.setEntries(t, "depot,time")
+		sender, target := openTestEngine(t, newTestDisk(), 0, definitions.configureEngine), openTestEngine(t, newTestDisk(), 0, definitions.configureEngine)
+		appendOne := func() { m.appendIndexedEntries(random, 1, "") }
+		m.appendTerms(random, 1000, appendOne)
+		target.applyWithFlushes(t, random, outdatedCopyID, m.log)
+		if seed%2 == 0 { // The base then lacks an index.
+			definitions.setEntries(t, "depot,time", "order")
+		}
+		m.appendTerms(random, 200, appendOne)
+		sender.applyWithFlushes(t, random, sourceCopyID, m.log)
+		target.CreateCopy(testShard, rebuiltCopyID)
+		_, err := transferIncrement(t, sender, target, 1)
+		requireNoError(t, err)
+		if _, unindexedSize := target.GetUnindexedSize(rebuiltCopyID); seed%2 == 1 && unindexedSize > 0 {
+			t.Errorf("seed=%d: unindexedSize=%d, expected that the increment has all postings", seed, unindexedSize)
+		}
+		target.DropCopy(outdatedCopyID)
+		target.waitForPostings(t, rebuiltCopyID)
+		hitCount := 0
+		for range 100 {
+			hitCount += max(checkIndexedQuery(t, target, random, *definitions.definitions.Load(), []protocol.CopyID{rebuiltCopyID}, []*model{m}), 0)
+		}
+		if hitCount == 0 {
+			t.Errorf("seed=%d: no query has a hit", seed)
+		}
+	}
+}
