@@ -21,4 +21,8 @@ Other runs under such load lost nodes in the same second in separate clusters, s
 **Cost.** During saturation, and for 10 s after it, writes wait up to 6 s instead of 0.6 s for a replica, or [3 s if the primary reaches it on no path](bug-congestion-delays-partition-failover.md). A node with a narrow link keeps its roles meanwhile. Heavy packet loss can look like saturation.
 A queue of frames that each arrive within 50 ms is not noticed.
 
-**What remains.** A later test still saw removals in 3 of 30 runs, at load averages of 40 to 110. `tests/knownbugs/testdata/gaps/saturated-link-removes-copies/repro.py` is expected to fail in such runs.
+**The evidence expired.** Once [the scheduler's limit](limit-experiments.md) was on, copies were removed after 23 to 39 s in 6 of 14 runs on a busy machine, and rejoined at once. Probably the frames were then too small to arrive slowly, while the links still lost packets.
+An acknowledgement that takes 200 ms now prolongs a congestion, but starts none. None of 11 runs that lasted then had a removal. `TestLateAcknowledgementsProlongCongestion` covers it.
+The cost is that a node whose peers in two racks each take that long once in every 10 s keeps the longer timeout.
+
+**What remains.** The twelfth run lost copies in the first second of the uploads, probably before frames of two racks had arrived slowly. `tests/knownbugs/testdata/gaps/saturated-link-removes-copies/repro.py` is expected to fail in such runs.

@@ -44,6 +44,7 @@ func (h *histogram) getQuantile(quantile float64) uint32 {
 
 // ObserveLatency records how long peer took to acknowledge entries or, if peer is this node, how long a sync took.
 func (m *Monitor) ObserveLatency(peer protocol.NodeID, latency time.Duration) {
+	m.prolongCongestion(peer, latency)
 	w := &m.latencies
 	h := w.histograms[peer]
 	if h == nil {

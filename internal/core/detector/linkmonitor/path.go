@@ -43,6 +43,8 @@ type path struct {
 	hasPong   bool
 	pongCount int
 
+	// slowTime is that of the last evidence that the link is saturated.
+	slowTime time.Duration
 	// frameRate is the rate in the last HandleFrameProgress, at frameTime.
 	frameRate   float64
 	frameTime   time.Duration

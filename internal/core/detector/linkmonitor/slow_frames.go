@@ -24,6 +24,8 @@ const (
 	maxBurstInterval    = 10 * time.Second
 	// A saturated link delivers a reply, a pong or part of a frame within congestedSilenceFactor failure timeouts.
 	congestedSilenceFactor = 5
+	// minRetransmissionDelay is TCP's lowest retransmission timeout on Linux.
+	minRetransmissionDelay = 200 * time.Millisecond
 )
 
 // relayMeasurement compares a relay with the direct path.
@@ -65,12 +67,20 @@ func (m *Monitor) recordSlowLink(l *link) {
 	if last := m.slowLinks[0]; last != nil && last != l && (rack != m.state.Nodes[last.peer].GetRack() || rack == m.state.Nodes[m.nodeID].GetRack()) {
 		m.slowLinks[1] = last
 	}
-	m.slowLinks[0] = l
+	m.slowLinks[0], l.slowTime = l, m.now
+}
+
+// prolongCongestion keeps a congestion whose frames have become small, as they do under the scheduler's limit.
+// A late acknowledgement starts none, because it can have other causes.
+func (m *Monitor) prolongCongestion(peer protocol.NodeID, latency time.Duration) {
+	if l := m.links[peer]; latency >= minRetransmissionDelay && l != nil && peer != m.nodeID && m.IsCongested() {
+		m.recordSlowLink(l)
+	}
 }
 
 // IsCongested reports whether frames from two locations have recently arrived slowly, which one bad link, node or rack does not explain.
 func (m *Monitor) IsCongested() bool {
-	return m.slowLinks[1] != nil && m.hasSlowFrames(m.slowLinks[1])
+	return m.slowLinks[1] != nil && m.now-m.slowLinks[1].slowTime < maxBurstInterval
 }
 
 // ListSilentPeers returns, during congestion, the live peers that have answered on no path for too long to be merely

@@ -103,3 +103,26 @@ func TestPeersThatAnswerOnNoPathAreListedTogetherDuringCongestion(t *testing.T) 
 		}
 	}
 }
+
+// Under the scheduler's limit the frames are small, and arrive at once, but the links still lose packets.
+func TestLateAcknowledgementsProlongCongestion(t *testing.T) {
+	n := newNetwork(6, 3)
+	requireCongestion := func(expected bool, latency time.Duration, peers ...protocol.NodeID) {
+		t.Helper()
+		for range 3 {
+			n.advanceTime(maxBurstInterval / 2)
+			for _, peer := range peers {
+				n.nodes[1].ObserveLatency(peer, latency)
+			}
+		}
+		if n.nodes[1].IsCongested() != expected {
+			t.Fatalf("isCongested=%t after latency=%s of peers %v", !expected, latency, peers)
+		}
+	}
+	requireCongestion(false, time.Second, 2, 3)
+	n.reportSlowFrames(time.Second, 2, 3)
+	requireCongestion(true, 250*time.Millisecond, 2, 3)
+	requireCongestion(false, time.Second, 1, 3)
+	n.reportSlowFrames(time.Second, 2, 3)
+	requireCongestion(false, 100*time.Millisecond, 2, 3)
+}
