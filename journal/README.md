@@ -114,6 +114,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 ## CPU and overload
 
 - [Batching and thread wake-ups in the node](batching.md)
+- [One event loop on several cores](stripes.md)
 - [Polling instead of waking for each packet](polling.md) (since removed)
 - [How many threads a node runs](thread-count.md)
 - [A smaller node](smaller-node.md)
