@@ -26,5 +26,5 @@ func newReplayThrottle(bytesPerSecond int64) *rate.Limiter {
 // the next log read must wait.
 func (s *Service) ReserveReplay(now time.Time, entryCount, totalSize int) time.Duration {
 	cost := min(max(totalSize, entryCount*minReplayEntryCost), maxReplayBurst)
-	return max(s.replayThrottle.ReserveN(now, cost).DelayFrom(now), background.ReserveBytes(now, cost))
+	return max(s.replayThrottle.ReserveN(now, cost).DelayFrom(now), background.ReserveBytes(now, totalSize))
 }
