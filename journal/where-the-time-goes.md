@@ -8,3 +8,48 @@ These were written before the runs.
    Do the stalls remain when each node has its own disk, and 2 ms to the other zones? Three nodes and two generators answer that, and rehearse the driver.
 2. At the full size of 24 nodes, 3,000 shards, 350,000 writes/s and 100,000 reads/s, a depot batch waits for the slowest of nearly all nodes, and a zone's loss promotes 1,000 primaries.
    Where does the time go then, and how far is each phase from the hardware's limit? One machine has a tenth of the necessary cores.
+
+## The main job at full size
+
+One run of `9e7ceff` with [`benchmarks/machines`](../benchmarks/machines/README.md): 24 nodes of 8 cores in three racks, 3,000 shards x 3, six controllers, TLS, and 17 machines with a gateway and a generator.
+It offered 350,000 writes/s and 100,000 reads/s for 290 s. A rack and the leader were cut off from second 60 to 160, and a backup started at second 50.
+
+**The load and the number of machines are the target's. The data is not:** each disk had 24 GB, so a node held 3 to 12 GB instead of 5 TB. The machines are virtual, on shared hosts.
+Their traffic passes a tunnel with a round trip of at least 2 ms, and no node sent more than 246 MB/s. A direct write with its sync took 0.15 ms on an idle one, and a disk wrote 1.2 to 1.8 GB/s.
+
+No write was lost, and no answer was stale or wrong, in 114 million operations and 78 million documents that were read back. **It missed every latency target**, and the generators abandoned 4.9 million operations after 60 s.
+
+| Phase | Took | Limit, and how it is counted | Half; 90%; last | A node's 8 cores: user; kernel; disk wait; stolen; idle | Its disk busy; link used | Why the last were last |
+|---|---|---|---|---|---|---|
+| Fill, 43.6 million writes | 72 s | 20 s: a node receives 4.9 GB at 246 MB/s | Generators: 68; 72; 72 s | 19%; 19%; 3%; 16%; 42% | 34%; 21% | No tail. Every batch waits for the slowest node |
+| Healthy: a single write | p50 43 ms, p99 1,163 ms | 4.2 ms: two round trips and a sync | | 20%; 20%; 3%; 20%; 37% | 42%; 20% | Slower machines: the hosts took 0.2 to 4.8 cores from a node |
+| Healthy: a depot batch | p50 124 ms, p99 897 ms | The same | | As above | | It waits for the slowest of about 17 primaries and their replicas |
+| Healthy: a read | p50 35 ms, p99 420 ms | 4 ms: two round trips | | As above | | As for writes |
+| The rack's loss | Promotions at 0.48 s | 0.02 s after the silence is noticed: nine round trips | Generators' longest wait: 1.8; 2.3; 3.4 s | | | Waiting for others: copies that had been removed as slow had to be added back first |
+| Rack down: all requests | p50 557 ms, p99 29 s | As above | | Live nodes: 23%; 22%; 3%; 19%; 33% | 42%; 31% | More work: the primaries were spread very unevenly. Also two generators whose hosts took 2 to 4 cores |
+| Backup, about 42 GB | Unfinished after 240 s, at 22 GB | 81 s: 16 nodes at the configured 32 MB/s | None finished | As above | | It yielded to the writes, and handoffs interrupted its uploads |
+| Catch-up | Unfinished after 240 s | 19 s: 3.9 GB per node through the rest of its link | None of 8 finished | 16%; 19%; 3%; 20%; 41% | 35%; 22% | Its senders stayed at the lowest paced rate, which counted an entry as 4 KiB |
+
+The shares are means over the nodes, from each kernel's counters, per second. Kernel time is mostly sending and receiving, and includes the tunnel. "Stolen" is time in which a core was ready, but its host ran something else.
+Nodes were never busy: they computed for 35 to 45% of their time, and their disks and links were less than half used. **They mostly waited, for their hosts and for each other.**
+
+- **For their hosts.** A sleeping core takes milliseconds to wake on a busy host. The median node's log sync took 5.2 ms instead of 0.15, and a request needs about ten wake-ups in sequence. That accounts for the healthy p50, and no setting of ours changes it.
+- **For each other.** The leader declared a node slow 81 times, and made 34,678 handoffs and 24,147 removals. A relieved node looks fast, returns, and is slow again. The live nodes ended with 0 to 340 primaries each, instead of 187.
+  The nodes with the most primaries then became the slowest. This is ours, and is the first thing to change.
+- **For the event loop.** On a node with 2.6 cores in use, the loop's own thread was busy for 94% of the time. Reads from the page cache, which it runs inside its iterations, were a fifth of the node's CPU time.
+
+## Three machines
+
+One run of `d4aeab3` with three such nodes, two generators and an eighth of the load answered the first question. Nothing was lost or wrong.
+
+| Phase | p50; p99, ms | What happened |
+|---|---|---|
+| Healthy | 20; 66 | Each node used 2.2 cores, and wrote 145 MB/s |
+| With the backup | 15; 43 | **With their own disks, the backup did not stall the nodes** |
+| A zone down, first 30 s | 10 to 14; 20 to 55 per second | The longest wait at the loss was 410 ms |
+| A zone down, later | Up to 2,200; 4,200 | One node's disk stalled for 2 s. It was declared slow, and its primaries never returned while the zone was down |
+| Catch-up, 87 s | 3,490; 46,137 | The node with all primaries sent 170 to 235 MB/s, and its link was full |
+
+On one machine, the shared disk was the cause: [pacing](background-pacing.md) and [segment reuse](segment-reuse.md) have those figures.
+
+**Wrong guess.** A first attempt seemed to show that writes stopped for three seconds. The generator only omits requests that were scheduled during the warm-up.
