@@ -61,7 +61,8 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	isReadOverdue := workers.coldLookups.hasTaskSince(overdueTime) || workers.coldReads.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	// The other jobs may take any time, so they count only while a single read is overdue too.
 	isReadOverdue = isReadOverdue || s.health.reads.hasReadSince(overdueTime) &&
-		(workers.scans.hasTaskSince(overdueTime) || workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime) ||
+		(workers.scans.hasTaskSince(overdueTime) || workers.feedLogReads.hasTaskSince(overdueTime) ||
+			workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime) ||
 			workers.queries.hasTaskSince(overdueTime) || workers.largeQueries.hasTaskSince(overdueTime) ||
 			s.indexedReader.small.hasTaskSince(overdueTime) || s.indexedReader.large.hasTaskSince(overdueTime))
 	return &protocol.NodeHealth{

@@ -43,7 +43,7 @@ func TestHungReadOfAnUnboundedJobStallsTheDisk(t *testing.T) {
 	defer file.Close()
 	defer isHung.Store(false)
 	isStalled := func() bool { return s.getHealth(false).IsDiskStalled }
-	for name, queue := range map[string]*workQueue{"scans": s.workers.scans, "largeReads": s.workers.largeReads, "merges": s.workers.merges} {
+	for name, queue := range map[string]*workQueue{"scans": s.workers.scans, "feedLogReads": s.workers.feedLogReads, "largeReads": s.workers.largeReads, "merges": s.workers.merges} {
 		startRead, readErrors, data := make(chan struct{}), make(chan error, 1), make([]byte, len(content)+1)
 		queue.executeJob = func(replication.Job) bool {
 			<-startRead

@@ -128,6 +128,8 @@ func (s *storage) StartRead(job *replication.ReadJob) {
 		s.workers.queries.submit(job)
 	case !job.IsScan:
 		s.workers.queuePointJob(job, max(1, len(job.Read.Keys)))
+	case job.LastLogSeqNo != 0:
+		s.workers.feedLogReads.submit(job)
 	case job.Read.ScansShard():
 		s.workers.scans.submit(job)
 	default:

@@ -19,6 +19,8 @@ const (
 	maxScanWorkers    = 2
 	maxLogReadWorkers = 2
 	maxMergeWorkers   = 2
+	// maxFeedLogWorkers is lower than maxColdWorkers, because a page that the log lacks becomes a scan.
+	maxFeedLogWorkers = 8
 	// A large read holds up to protocol.MaxReadResultSize before its result is charged, so the workers follow the memory budget.
 	minLargeReadWorkers      = 2
 	budgetPerLargeReadWorker = 256 << 20
@@ -44,6 +46,7 @@ type workerPool struct {
 	// points never waits for the disk. It passes the jobs that would to coldLookups and coldReads, so that reads do not delay writes.
 	points, coldLookups, coldReads      *workQueue
 	largeReads, scans, logReads, merges *workQueue
+	feedLogReads                        *workQueue
 	queries, largeQueries               *workQueue
 	// task collects small jobs, which then share one wake-up in each direction.
 	task         []replication.Job
@@ -58,6 +61,7 @@ func newWorkerPool(env environment, engine *engine.Engine, log *wal.Log) *worker
 	p.coldLookups, p.coldReads = newWorkQueue(env, maxColdWorkers, p.executeJob), newWorkQueue(env, maxColdWorkers, p.executeJob)
 	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, maxMergeWorkers, p.executeLargeLookup)
 	p.largeReads = newWorkQueue(env, env.options.getLargeReadWorkerCount(), p.executeJob)
+	p.feedLogReads = newWorkQueue(env, min(env.options.getLargeReadWorkerCount(), maxFeedLogWorkers), p.executeJob)
 	p.queries, p.largeQueries = newWorkQueue(env, maxQueryWorkers, p.executeQuery), newWorkQueue(env, maxLargeQueryWorkers, p.executeQuery)
 	return p
 }
