@@ -93,6 +93,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [The HTTP server's cost](http-server.md)
 - [Merging a partial update](update-merge.md)
 - [Filters, sorts and aggregations, and the plan for secondary indexes](queries.md)
+- [Secondary indexes without a log entry, and one read for each node](secondary-indexes.md)
 - [Bounds on what one request costs a node](request-bounds.md)
 - [Wrong results and exhausted resources in the HTTP layer](request-faults.md)
 - [Requests during concurrent changes](concurrent-changes.md)

@@ -1,7 +1,7 @@
 # Filters, sorts and aggregations within a routing value
 
 **The problem.** A model-run trial as a new user stopped at "this parcel's scans by event time", which got a 400. The workaround was to put the time into each id. Questions about all parcels need
-secondary indexes, which are not built; [the plan](#the-plan-for-secondary-indexes) is at the end. `_mapping` also stored the type `keywrod` and a change from `date` to `keyword`, which matters once types decide results.
+[secondary indexes](secondary-indexes.md), which came later and depart from [the plan](#the-plan-for-secondary-indexes) at the end. `_mapping` also stored the type `keywrod` and a change from `date` to `keyword`, which matters once types decide results.
 
 ## The design
 

@@ -1,0 +1,68 @@
+# Secondary indexes
+
+**The problem.** "Scans at this depot in the last hour" and "the parcel of this order" got a 400, so a user had to keep a search cluster. [Queries within a routing value](queries.md) already had the plan, the encodings and the evaluator.
+A plain search of 3,000 empty shards took 25 to 48 ms of CPU time in 12 serial rounds.
+
+## The design
+
+| Part | Where | What it does |
+|---|---|---|
+| Definition | `query/postings` | An entry of `index.indexed_fields`, identified by a hash of how its values are extracted |
+| Postings of a run | `engine/storage` | One more sequence of tables for all definitions. A flush extracts them. A merge copies those whose `seq_no` it has kept, so it parses nothing |
+| Postings of a write buffer | `engine` | Sorted segments in memory, which queries extend |
+| Builder | `engine/storage` | Replaces a run by one with the same document tables and new postings |
+| Planner and scan | `query` | Picks an entry, and reads ranges of each run with one bound for all of a node's shards |
+| Fan-out | `httpapi/documents`, `node` | One read for each node, and one barrier |
+
+A posting has the document's key, position and version. A search that uses only indexed fields therefore reads no document before the fetch of its page.
+
+## Where it departs from the first design
+
+| First design | Built instead | Why |
+|---|---|---|
+| A log entry defines an index | Each node builds what its cluster state lists. A run names the definitions that it is complete for, and a query uses a definition only if all runs of its view do | The entry was to make all copies extract the same values. A hash of the definition does that without agreement, so there is no operation, no state in the summary, and no rule for promotions, log copies, salvage or restores. A changed `ignore_above` is just another hash |
+| `verify` compares the copies' postings | Each copy compares its postings with its own documents, which `verify` compares between copies | Copies have different runs, and build at different times. This also finds a bug that all copies share. A difference rebuilds the postings and does not damage the copy, because an update of the time zone database could cause it on all copies at once |
+| A new kind of request for a node | An ordinary read of one shard, whose plan lists the others by number | Retries, relays, flow control, aliases, result budgets and a gateway's grants apply unchanged, and numbers cannot name another index. The addressed shard always makes progress, so without the control plane the search degrades to one read for each shard |
+| The sender picks the index | Each primary plans again, and takes the best entry that it has built | Adding a better entry would otherwise turn working searches into 503s until its build ends |
+| A merge of all runs in sort order | Each run by itself, newest first, cut off by the worst hit so far and by the run's lowest and highest value | A node would hold tens of thousands of cursors. Most old runs are now skipped without a read |
+| Exact totals, as for a routing value | OpenSearch's default of 10,000, of which each node counts its share and an eighth more | An exact total reads every posting of a depot. If the shares fall short because the matches are uneven, the search runs again without them |
+
+An array in the last field turns off the early end for its run: with the values 1 and 50, a document matches `time < 10` but sorts by 50.
+
+## What failed
+
+- **A flood of searches collapsed the cluster.** 64 closed-loop clients on 3,000 shards completed one search in 3 s, and the benchmark never ended. The probable cause is that reads waited longer than the sender's timeout of 1 s,
+  so nodes executed only reads that had been repeated. Three changes together gave 68 searches a second on the same eight shared cores: reads expire after 500 ms in their queue, they have their own workers, and a process runs four searches at once. They were not measured apart.
+- **The postings of write buffers were unbounded.** A document of 100 bytes with two arrays of 16 values has 256 postings. They now count toward the flush limit, and beyond the size of their documents, a query evaluates such documents directly.
+- **OpenSearch 3.5.0 is no reference without an exact total.** With `track_total_hits: false` it omitted a hit of a sort by `scaled_float`, and failed with a `NullPointerException` on a `null` in `search_after`.
+  The differential test compares with its exact search, and requires the same hits from ours without a total. 24 seeds of 300 searches showed no difference.
+- We expected the JSON scan to dominate a write's cost. In a profile of batches on 375 shards, postings took 22% of a node's time: 9% for the extraction, 4% for the second file of each flush, and the rest for encoding, sorting and compressing.
+
+## Tests
+
+`TestIndexedQueriesMatchModel` compares random queries with their evaluation on every document. Seven faults were planted in turn, and each failed 3 to 8 of its 8 seeds: no check of later runs; no check of the expiry horizon; an early end despite arrays;
+a merge that keeps all postings; an installed run that loses its postings; no seek to `search_after`; and a skipped range of missing values.
+
+## Figures
+
+`benchmarks/queries` checks every answer. This table is from eight cores of a machine at a load average of about 50, so only its CPU times mean much. Both stores had three nodes, 24 shards x 3 and 800,000 scans of 1 KB.
+They ran one after the other, not alternately. OpenSearch 3.5.0 had 2 GiB of heap for each node, indexed only four fields, and was warmed up for 90 s before its searches, but not before its fill.
+
+| CPU time of all processes | syncset, three runs | OpenSearch |
+|---|---|---|
+| A write in batches of 2,000, µs | 54, 69, 60 | 279, 342 |
+| The 20 scans of an order, ms | 4.4, 5.8, 5.3 | 19.6, 19.9 |
+| A depot's newest 100 scans, ms | 13, 16, 15 | 43, 47 |
+| The count of a depot's scans, ms | 13, 16, 15 | 16, with its request cache |
+| A histogram of a depot's last hour, ms | 8.3, 7.9, 7.2 | 41 |
+| Terms of a field outside the index, for that hour, ms | 26, 32, 26 | 39 |
+
+On 375 shards there, one pair of runs gave 51 µs for such a write without secondary indexes, and 70 with two. Charging the builder for each run's fsyncs made no difference that the noise let us see, so it was dropped.
+
+## What remains
+
+- A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
+- A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy.
+- The planner has no statistics, so the order of the entries decides among unrelated ones.
+- A document with more than 100,000 values in a search's fields fails every search that has to read it. The error names its id.
+- The simulator does not send these reads. Unit tests and `TestIndexedSearchesAreLinearizableThroughFaults` cover their confirmation.
