@@ -38,6 +38,28 @@ Only the chosen options were built. The others were rejected by reasoning.
 - The check of `79917b8` expected the higher version to win in a tail. It now expects every later write to stay, and the other to be listed. It also fails if a reported lag is too low, which it only printed.
 - The test of disk images had restored only a node, which the control plane now detects. It restores the controller too.
 
+## Measurements
+
+[The figures](../docs/benchmarks.md#standby-site) are from `BenchmarkSlice`. A probe writes 50 documents/s, and polls the standby every 20 ms from each acknowledgement. The proxy delays bytes, and has no congestion window.
+The load has about 5,000 reads/s instead of the slice's 12,500. After `--recover-tail`, both completed runs had every probe and the expected number of documents, without a conflict.
+
+| Source CPU per write, µs, in the order of the phases | Without | With | Without | With |
+|---|---|---|---|---|
+| Run 2 | 194 | 193 | 181 | 240 |
+| Run 3 | 194 | 197 | 184 | 232 |
+
+The first pair differs by 0 to 2%, and the second by 27 to 32%. The standby's CPU time also rose by 45% in the last phase, at the same rate of writes, so merges have probably begun at both sites by then.
+That was not confirmed, so the result is the mean. In a catch-up without load, the source spent 12 to 27 µs per change.
+
+**Wrong guess:** that a catch-up is limited by the CPU. It reached 59,000 to 74,000 writes/s with half of the cores idle, and in run 1 it did not end, while the source also removed copies of one node.
+A shard's entries are scattered over the node's log, which bypasses the page cache, and each node read them on its two scan workers. That is the probable cause of both.
+
+| Copying 300,000 documents, on 8 cores of a busy machine, without load or delay | Seconds, with the replicator's start |
+|---|---|
+| Two scan workers | 6.6, 8.1, 7.2 |
+| Up to eight workers of their own for the feed's reads of the log (`2140275`, kept) | 6.2, 5.5, 6.0 |
+| A window in key order wherever one page holds the backlog | 5.4 against 7.1, in one run. Not kept, because on a full node it may scan merged tables, which was not measured |
+
 ## Limits
 
 - A tail is merged key by key, so a reader can see a part of an atomic group meanwhile.
