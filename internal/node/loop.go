@@ -16,6 +16,9 @@ import (
 	"syncset/internal/transport"
 )
 
+// overloadDuration bridges the gaps in a backlog of requests, which arrive in bursts.
+const overloadDuration = time.Second
+
 var processStartTime = time.Now()
 
 // getUptime converts now to nanoseconds on the monotonic clock, which a clock jump does not affect.
@@ -43,6 +46,8 @@ type eventLoop struct {
 	taken            inputs
 	snapshots        snapshotCache
 	replicationPeers atomic.Pointer[[]protocol.NodeID]
+	// overloadEndTime is the uptime until which IsOverloaded holds.
+	overloadEndTime atomic.Int64
 }
 
 func (l *eventLoop) run() {
@@ -82,12 +87,20 @@ func (l *eventLoop) runIteration() time.Duration {
 	}
 	l.plane.Tick()
 	wakeTime, defersRequests := l.plane.Flush()
+	if l.taken.HasRequestBacklog || l.plane.IsLimited() {
+		l.overloadEndTime.Store(getUptime(now.Add(overloadDuration)))
+	}
 	l.taken.reset()
 	l.observer.endIteration()
 	if defersRequests {
 		l.inbox.deferRequests()
 	}
 	return wakeTime
+}
+
+// IsOverloaded implements service.Backend.
+func (n *Node) IsOverloaded() bool {
+	return getUptime(time.Now()) < n.loop.overloadEndTime.Load()
 }
 
 // applyState publishes state and applies it to the copies in one step. Other goroutines call it, and wait for that.

@@ -51,6 +51,8 @@ type Backend interface {
 	// AcquireConnectionPermit likewise precedes the work of each TLS handshake, and the first request of each
 	// connection. Its permits are separate from those of other requests.
 	AcquireConnectionPermit()
+	// IsOverloaded reports whether requests have recently waited for permits, or for the limit on those in flight.
+	IsOverloaded() bool
 	// Execute admits or refuses all requests together, forwards them to their primaries, retries
 	// them until timeout, and fills in their results. The caller may reuse the requests and
 	// the bytes that they refer to once it returns.

@@ -106,6 +106,11 @@ func (s *Scheduler) SetSharedTime(sharedTime time.Duration) {
 	s.sharedTime = sharedTime
 }
 
+// IsLimited reports whether the limit on the cost in flight is turned on.
+func (s *Scheduler) IsLimited() bool {
+	return s.limiter.limit != 0
+}
+
 // GetUploadBatchSize returns the size at which a call of ClassUpload is split. Each batch costs a log sync on
 // every copy, whatever its size.
 func (s *Scheduler) GetUploadBatchSize() int {

@@ -182,6 +182,9 @@ func (b *Backend) AcquirePermit() {}
 // AcquireConnectionPermit implements service.Backend. It never blocks either.
 func (b *Backend) AcquireConnectionPermit() {}
 
+// IsOverloaded implements service.Backend. No request waits for another.
+func (b *Backend) IsOverloaded() bool { return false }
+
 // IsClockSkewed implements service.Backend.
 func (b *Backend) IsClockSkewed() bool {
 	b.mutex.Lock()

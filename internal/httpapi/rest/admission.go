@@ -61,7 +61,7 @@ type waitingSocket struct {
 func newAdmissionListener(inner net.Listener, options *Options) *admissionListener {
 	l := &admissionListener{
 		Listener: inner, acquireCPUPermit: options.AcquireConnectionPermit, handshakeSlots: make(chan struct{}, maxHandshakeCount),
-		logger: options.Logger, warningLimiter: rate.Sometimes{Interval: time.Minute},
+		pacer: admissionPacer{isOverloaded: options.IsOverloaded}, logger: options.Logger, warningLimiter: rate.Sometimes{Interval: time.Minute},
 		// The other half of the descriptors is for files and peers: a node exits if it cannot open a log segment.
 		connectionLimit: int64(min(maxConnectionCount, resources.GetDescriptorLimit()/2)),
 	}

@@ -5,11 +5,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"syncset/internal/testutil"
+	"syncset/internal/transport"
 )
 
 // startAdmissions returns a listener with clientCount connections in its backlog.
@@ -90,6 +92,7 @@ func TestAdmissionsArePacedOnlyWhileClientsTimeOutBehindAQueue(t *testing.T) {
 	testutil.WaitUntil(t, "the FIN arrives", func() bool { return isClosedByPeer(closed) })
 
 	pacer, now := &listener.pacer, time.Now()
+	pacer.isOverloaded = func() bool { return true }
 	for _, phase := range []struct {
 		name                          string
 		latency                       time.Duration
@@ -123,5 +126,51 @@ func TestAdmissionsArePacedOnlyWhileClientsTimeOutBehindAQueue(t *testing.T) {
 		if admittedCount < phase.expectedCount*85/100 || admittedCount > phase.expectedCount*12/10 {
 			t.Errorf("%s: admittedCount=%d in a second, expected about %d", phase.name, admittedCount, phase.expectedCount)
 		}
+	}
+}
+
+func TestTimeoutsThatNoQueueCausesPaceNoAdmission(t *testing.T) {
+	listener, clients := startAdmissions(t, 1)
+	closed, _ := acceptClient(t, listener, clients)
+	testutil.RequireNoError(t, clients[0].Close())
+	testutil.WaitUntil(t, "the FIN arrives", func() bool { return isClosedByPeer(closed) })
+	for name, test := range map[string]struct {
+		status                                int
+		isOverloaded, isAbandoned, isExpected bool
+	}{
+		"overload":                           {status: http.StatusCreated, isOverloaded: true, isExpected: true},
+		"overload that refuses requests":     {status: http.StatusTooManyRequests, isOverloaded: true, isExpected: true},
+		"overload that leaves them unread":   {status: http.StatusServiceUnavailable, isOverloaded: true, isAbandoned: true, isExpected: true},
+		"failover, slow disks or long polls": {status: http.StatusOK},
+		"unavailable shard beside an upload": {status: http.StatusServiceUnavailable, isOverloaded: true},
+		"write in doubt beside an upload":    {status: http.StatusGatewayTimeout, isOverloaded: true},
+	} {
+		admissions := newAdmissionListener(listener.Listener, &Options{IsOverloaded: func() bool { return test.isOverloaded }})
+		conn := &connection{Conn: closed, listener: &suspendingListener{admissions: admissions}, requestTime: time.Now().Add(-time.Second), isAbandoned: test.isAbandoned}
+		for range 200 {
+			conn.observeResponse(test.status)
+		}
+		now := time.Now()
+		if isPaced := admissions.pacer.takeAdmission(now) && !admissions.pacer.takeAdmission(now); isPaced != test.isExpected {
+			t.Errorf("%s: isPaced=%t, expected %t", name, isPaced, test.isExpected)
+		}
+	}
+}
+
+func TestHandshakeOfAClosedConnectionIsNotStarted(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		listener, clients := startAdmissions(t, 1)
+		socket, err := transport.NewRawListener(listener).Accept()
+		testutil.RequireNoError(t, err)
+		server := &handshakeConnection{Conn: socket, admissions: listener}
+		_, err = io.WriteString(clients[0], "hello")
+		if testutil.RequireNoError(t, err); isClosed {
+			testutil.RequireNoError(t, clients[0].Close())
+			testutil.WaitUntil(t, "the FIN arrives", func() bool { return isClosedByPeer(socket) })
+		}
+		if _, err := server.Read(make([]byte, 1)); (err != nil) != isClosed {
+			t.Errorf("isClosed=%t, and the first read has error=%v", isClosed, err)
+		}
+		testutil.RequireNoError(t, server.Close())
 	}
 }

@@ -27,8 +27,10 @@ const (
 )
 
 // admissionPacer limits the rate of admissions while more connections would only cause more timeouts. That is during
-// an episode, in which clients abandon requests, and only while the latency is near their timeout.
+// an episode, in which clients abandon requests, and only while a queue in this process keeps the latency near their timeout.
 type admissionPacer struct {
+	// isOverloaded is Options.IsOverloaded. Without overload, fewer connections shorten no wait.
+	isOverloaded func() bool
 	// slowLatency is a time.Duration, and zero outside of an episode.
 	slowLatency atomic.Int64
 	// lateCount counts the responses that took minAbandonedWait or more.
@@ -75,6 +77,8 @@ func (p *admissionPacer) takeAdmission(now time.Time) bool {
 	switch responseCount, slowCount := p.responseCount.Swap(0), p.slowCount.Swap(0); {
 	case !now.Before(p.episodeEndTime):
 		p.slowLatency.Store(0)
+		p.pacingEndTime = now
+	case p.isOverloaded == nil || !p.isOverloaded():
 		p.pacingEndTime = now
 	case slowCount*slowShareDivisor > responseCount:
 		p.pacingEndTime = now.Add(verdictDuration)

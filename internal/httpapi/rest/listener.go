@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -205,13 +206,17 @@ func (c *connection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func (c *connection) recordResponseTime() {
-	now := time.Now()
-	if !c.hasResponse {
+// observeResponse ignores a request that has waited for an unavailable shard. Its client times out at any load, and
+// needs a new connection for the other shards.
+func (c *connection) observeResponse(status int) {
+	if now := time.Now(); status < http.StatusServiceUnavailable || c.isAbandoned {
 		c.listener.admissions.pacer.observeResponse(now, now.Sub(c.requestTime), c.admissionWait, c.Conn)
 	}
+}
+
+func (c *connection) recordResponseTime() {
 	if c.hasResponse = true; !c.isAbandoned {
-		c.responseTime = now
+		c.responseTime = time.Now()
 	}
 }
 

@@ -50,6 +50,8 @@ type Options struct {
 	// AcquireConnectionPermit replaces it for a connection's admission, TLS handshake and first request. That may be a health check, and a
 	// load balancer would move all clients to other nodes if it waited behind the requests of open connections.
 	AcquireConnectionPermit func()
+	// IsOverloaded, if set, reports whether requests wait for each other. Only then can new connections be paced.
+	IsOverloaded func() bool
 	// Authenticate, if set, sees every request before its body is read. role is the route's, or
 	// RoleRead if no route matches. An error becomes the response. A nil Principal allows everything.
 	Authenticate func(request *fasthttp.RequestCtx, role Role) (Principal, error)
@@ -142,6 +144,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	}
 	call.chargeResponse()
 	if conn, isConnection := request.Conn().(*connection); isConnection {
+		conn.observeResponse(call.Status)
 		conn.recordResponseTime() // The response may stay in the buffer while a pipelined request starts.
 	}
 	if call.Status == http.StatusTooManyRequests {
