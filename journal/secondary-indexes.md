@@ -45,7 +45,7 @@ a merge that keeps all postings; an installed run that loses its postings; no se
 
 ## Figures
 
-`benchmarks/queries` checks every answer. This table is from eight cores of a machine at a load average of about 50, so only its CPU times mean much. Both stores had three nodes, 24 shards x 3 and 800,000 scans of 1 KB.
+[The manual](../docs/benchmarks.md#secondary-indexes) has the latencies and write rates. `benchmarks/queries` checks one value of every answer. This table is from eight cores of a machine at a load average of about 50, so only its CPU times mean much. Both stores had three nodes, 24 shards x 3 and 800,000 scans of 1 KB.
 They ran one after the other, not alternately. OpenSearch 3.5.0 had 2 GiB of heap for each node, indexed only four fields, and was warmed up for 90 s before its searches, but not before its fill.
 
 | CPU time of all processes | syncset, three runs | OpenSearch |
@@ -61,6 +61,7 @@ On 375 shards there, one pair of runs gave 51 µs for such a write without secon
 
 ## What remains
 
+- Nothing was measured with 20 million replicated scans of full size, or with OpenSearch on 3,000 shards. On 3,000 shards our two searches took 30 and 97 ms of CPU time, more than OpenSearch needs for 800,000 scans on 24 shards.
 - A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
 - A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy.
 - The planner has no statistics, so the order of the entries decides among unrelated ones.
