@@ -100,7 +100,10 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 	for _, phase := range phases {
 		phase.startTime = s.AddAnnotation("%s starts", phase.name)
 		var response struct {
-			Shards   struct{ Failed int } `json:"_shards"`
+			Shards struct {
+				Failed   int
+				Failures []map[string]any
+			} `json:"_shards"`
 			Snapshot struct{ Shards struct{ Failed int } }
 		}
 		var body any
@@ -110,7 +113,7 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 		if err := operator.Client.SendJSON(ctx, phase.method, phase.path, body, &response); err != nil {
 			return err
 		} else if failedCount := response.Shards.Failed + response.Snapshot.Shards.Failed; failedCount > 0 {
-			return fmt.Errorf("the %s failed on %d shards", phase.name, failedCount)
+			return fmt.Errorf("the %s failed on %d shards: %v", phase.name, failedCount, response.Shards.Failures)
 		}
 		if phase.waitForEnd != nil {
 			if err := phase.waitForEnd(); err != nil {

@@ -73,13 +73,19 @@ func executeDoubleFailures(ctx context.Context, s *Session) error {
 	}
 	var outages [doubleFailureCount]struct{ start, end time.Time }
 	for i := range outages {
-		layouts, err := s.ListShardLayouts(ctx)
-		if err != nil {
+		fault := &rackFault{Session: s, rack: "a pair of replicas"}
+		// A busy machine can remove a replica at any time.
+		if err := WaitUntil(ctx, "two replicas of the first shard", statusPollInterval, func(ctx context.Context) (bool, error) {
+			layouts, err := s.ListShardLayouts(ctx)
+			if err != nil || len(layouts[0].Replicas) < 2 {
+				return false, err
+			}
+			if fault.nodes = layouts[0].Replicas[:2]; i%2 == 1 {
+				fault.rack, fault.nodes = "the primary with a replica", processes{layouts[0].Primary, layouts[0].Replicas[0]}
+			}
+			return true, nil
+		}); err != nil {
 			return err
-		}
-		fault := &rackFault{Session: s, rack: "a pair of replicas", nodes: layouts[0].Replicas[:2]}
-		if i%2 == 1 {
-			fault.rack, fault.nodes = "the primary with a replica", processes{layouts[0].Primary, layouts[0].Replicas[0]}
 		}
 		if err := s.SetNodesFailed(fault.nodes, true); err != nil {
 			return err
@@ -89,7 +95,7 @@ func executeDoubleFailures(ctx context.Context, s *Session) error {
 			return err
 		}
 		outages[i].start = fault.faultTime
-		if _, err = fault.restartNodes(ctx); err != nil {
+		if _, err := fault.restartNodes(ctx); err != nil {
 			return err
 		} else if err := SleepFor(ctx, s.Options.Baseline); err != nil {
 			return err
