@@ -19,6 +19,7 @@ Backups, transfers, catching up and merges each had a fixed rate limit, and [yie
 
 One limit covers all jobs of a process that have a rate limit and are not urgent. Its signal is what the node already reports to the leader every 200 ms: the p90 of its own syncs, or of the median peer's round trips if that is higher.
 A sample above 1.5 times the baseline plus 2 ms halves the limit, and any other raises it by 6%. It never falls below 16 MiB/s, and a catch-up counts only the entries by which its lag shrinks, so every job finishes.
-Above 25 ms a sample always counts as congested. The limit on requests in flight holds the latency near 50 ms, and without that bound the jobs would learn it as the baseline and take what the requests give up.
+Above half of `--max-queue-delay`, which is 25 ms, a sample always counts as congested. The limit on requests in flight holds the latency near 50 ms, and without that bound the jobs would learn it as the baseline and take what the requests give up.
 
-Flushes, merges that lag, and the rebuild of a shard that lacks copies are urgent, and are not paced. Neither are deletions, which free space.
+Flushes, merges that lag, the rebuild of a shard that lacks copies and the validation of a damaged copy that its shard needs are urgent, and are not paced. Neither are deletions, which free space.
+Catch-ups have the same limit in a queue of their own. [A test](test-of-speed-work.md) found that they starved the jobs in a shared one.

@@ -11,10 +11,10 @@ const (
 	// minPacedRate, in bytes per second, lets every job finish under any load.
 	minPacedRate = 16 << 20
 	pacedBurst   = 1 << 20
-	// A latency is congested above 1.5 times the baseline plus congestionMargin, and always above maxUncongestedLatency.
-	// Without that bound, jobs would take the bandwidth that the limit on requests in flight has just freed.
-	congestionMargin      = 2 * time.Millisecond
-	maxUncongestedLatency = 25 * time.Millisecond
+	// A latency is congested above 1.5 times the baseline plus congestionMargin, and always above 1/targetDivisor of the
+	// requests' target latency. Without that bound, jobs would take the bandwidth that the limit on requests in flight has just freed.
+	congestionMargin = 2 * time.Millisecond
+	targetDivisor    = 2
 	// A congested sample halves the limit. Any other raises it by rateIncrease, if jobs use half of it.
 	rateIncrease = 1.06
 	// The baseline follows about baselineSampleCount samples.
@@ -27,7 +27,9 @@ const (
 // pacer bounds the bytes of all jobs that can wait, while they raise the latency of writes. Disks and links
 // serve their queues in order, so nothing else gives a write priority there. See journal/background-pacing.md.
 type pacer struct {
-	limiter *rate.Limiter
+	// Both have the same limit. Each waiter gets one step per turn of its queue, so in a single
+	// one, the large steps of hundreds of catch-ups would leave a merge or a transfer a few KiB per second.
+	limiter, reservationLimiter *rate.Limiter
 
 	mutex sync.Mutex
 	// size counts the bytes since sampleTime.
@@ -40,31 +42,41 @@ type pacer struct {
 var processPacer = newPacer()
 
 func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(rate.Inf, pacedBurst)}
+	return &pacer{limiter: rate.NewLimiter(rate.Inf, pacedBurst), reservationLimiter: rate.NewLimiter(rate.Inf, pacedBurst)}
 }
 
 // ObserveWriteLatency reports a high percentile of the log syncs and replication round trips since the previous call,
-// which should be some hundred milliseconds ago.
-func ObserveWriteLatency(latency time.Duration) {
-	processPacer.observeLatency(time.Now(), latency)
+// which should be some hundred milliseconds ago. targetLatency is the latency of requests under overload.
+func ObserveWriteLatency(latency, targetLatency time.Duration) {
+	processPacer.observeLatency(time.Now(), latency, targetLatency)
 }
 
 // ReserveBytes accounts for work that is no Job, and returns how long it must wait.
 func ReserveBytes(now time.Time, size int) time.Duration {
-	return processPacer.countBytes(now, size).ReserveN(now, min(size, pacedBurst)).DelayFrom(now)
+	return processPacer.reserveBytes(now, size)
 }
 
-// countBytes returns the limiter from which the caller must take size tokens.
+func (p *pacer) reserveBytes(now time.Time, size int) time.Duration {
+	p.countBytes(now, size)
+	return p.reservationLimiter.ReserveN(now, min(size, pacedBurst)).DelayFrom(now)
+}
+
+func (p *pacer) setLimit(now time.Time, limit rate.Limit) {
+	p.limiter.SetLimitAt(now, limit)
+	p.reservationLimiter.SetLimitAt(now, limit)
+}
+
+// countBytes returns the limiter from which a Job must take size tokens.
 func (p *pacer) countBytes(now time.Time, size int) *rate.Limiter {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.size += size; now.Sub(p.sampleTime) >= idleTimeout {
-		p.limiter.SetLimitAt(now, rate.Inf)
+		p.setLimit(now, rate.Inf)
 	}
 	return p.limiter
 }
 
-func (p *pacer) observeLatency(now time.Time, latency time.Duration) {
+func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	usedRate, limit := rate.Limit(float64(p.size)/max(now.Sub(p.sampleTime), time.Millisecond).Seconds()), p.limiter.Limit()
@@ -73,13 +85,13 @@ func (p *pacer) observeLatency(now time.Time, latency time.Duration) {
 		p.baseline = latency
 	}
 	switch {
-	case latency > min(p.baseline*3/2+congestionMargin, maxUncongestedLatency):
+	case latency > min(p.baseline*3/2+congestionMargin, targetLatency/targetDivisor):
 		p.congestionTime = now
-		p.limiter.SetLimitAt(now, max(min(usedRate, limit)/2, minPacedRate))
+		p.setLimit(now, max(min(usedRate, limit)/2, minPacedRate))
 	case now.Sub(p.congestionTime) >= recoveryTimeout:
-		p.limiter.SetLimitAt(now, rate.Inf)
+		p.setLimit(now, rate.Inf)
 	case usedRate >= limit/2:
-		p.limiter.SetLimitAt(now, limit*rateIncrease)
+		p.setLimit(now, limit*rateIncrease)
 	}
 	// A latency that jobs may have raised never raises the baseline.
 	if latency < p.baseline || limit == minPacedRate || usedRate <= minPacedRate {

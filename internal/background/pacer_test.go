@@ -1,18 +1,23 @@
 package background
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"syncset/internal/timeutil"
 )
 
 const (
 	mebibyte       = 1 << 20
 	sampleInterval = 200 * time.Millisecond
+	defaultTarget  = 50 * time.Millisecond
 )
 
 // modelDisk serves its queue in order. A write waits for all queued bytes, and for baseLatency.
@@ -22,6 +27,8 @@ type modelDisk struct {
 	baseLatency       time.Duration
 	// noise is the standard deviation of baseLatency, as a fraction.
 	noise float64
+	// targetLatency replaces defaultTarget.
+	targetLatency time.Duration
 
 	now        time.Time
 	queuedSize float64
@@ -36,7 +43,7 @@ func (d *modelDisk) runPacer(p *pacer, duration time.Duration) (meanRate, slowFr
 		d.now, d.queuedSize = d.now.Add(sampleInterval), max(0, d.queuedSize+(jobRate-d.spareRate)*sampleInterval.Seconds())
 		latency := time.Duration(float64(d.baseLatency)*(1+d.noise*random.NormFloat64()) + d.queuedSize/bandwidth*float64(time.Second))
 		p.countBytes(d.now, int(jobRate*sampleInterval.Seconds()))
-		p.observeLatency(d.now, latency)
+		p.observeLatency(d.now, latency, cmp.Or(d.targetLatency, defaultTarget))
 		if meanRate += jobRate / sampleCount; latency > 2*d.baseLatency+4*time.Millisecond {
 			slowFraction += 1 / sampleCount
 		}
@@ -67,7 +74,7 @@ func TestLatencyThatJobsDoNotCauseLimitsThemOnlyBriefly(t *testing.T) {
 }
 
 func TestSaturatedDiskKeepsJobsAtTheMinimumUntilWritesEnd(t *testing.T) {
-	p, disk := newPacer(), &modelDisk{spareRate: 1000 * mebibyte, demand: 100 * mebibyte, baseLatency: 2 * maxUncongestedLatency, now: time.Now()}
+	p, disk := newPacer(), &modelDisk{spareRate: 1000 * mebibyte, demand: 100 * mebibyte, baseLatency: defaultTarget, now: time.Now()}
 	disk.runPacer(p, time.Second)
 	if meanRate, _ := disk.runPacer(p, time.Minute); meanRate < 0.99*minPacedRate || meanRate > 1.01*minPacedRate {
 		t.Errorf("meanRate=%.0f, expected %d", meanRate, minPacedRate)
@@ -90,10 +97,50 @@ func TestOnlyJobsWithARateLimitThatAreNotUrgentArePaced(t *testing.T) {
 			job, startTime := StartJob(context.Background(), testCase.priority, testCase.limiter), time.Now()
 			defer job.Finish()
 			job.slot.slots, job.pacer = &slotSet{slotCount: 1}, newPacer()
-			job.pacer.observeLatency(startTime, time.Second)
+			job.pacer.observeLatency(startTime, time.Second, defaultTarget)
 			if err := job.TakeStep(minPacedRate / 2); err != nil || time.Since(startTime) > 400*time.Millisecond != testCase.isPaced {
 				t.Errorf("%+v: the step took %s with err=%v", testCase, time.Since(startTime), err)
 			}
 		})
 	}
+}
+
+func TestDistantZonesWithARaisedTargetDoNotKeepJobsAtTheMinimum(t *testing.T) {
+	// A request takes two round trips, and the manual recommends twice its latency as the target.
+	const baseLatency = 35 * time.Millisecond
+	disk := &modelDisk{spareRate: 1000 * mebibyte, demand: 100 * mebibyte, baseLatency: baseLatency, targetLatency: 4 * baseLatency, noise: 0.1, now: time.Now()}
+	if meanRate, _ := disk.runPacer(newPacer(), time.Minute); meanRate < 0.8*disk.demand {
+		t.Errorf("meanRate=%.0f, expected 80%% of %.0f", meanRate, disk.demand)
+	}
+}
+
+func TestCatchUpsDoNotStarveAJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const catchUpCount, duration = 125, time.Minute
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		p := newPacer()
+		var group sync.WaitGroup
+		defer group.Wait()
+		p.observeLatency(time.Now(), time.Second, defaultTarget)
+		group.Go(func() {
+			for timeutil.SleepFor(ctx, sampleInterval) {
+				p.observeLatency(time.Now(), time.Second, defaultTarget)
+			}
+		})
+		for range catchUpCount {
+			group.Go(func() {
+				for timeutil.SleepFor(ctx, time.Millisecond+p.reserveBytes(time.Now(), pacedBurst)) {
+				}
+			})
+		}
+		job, totalSize := StartJob(ctx, PriorityNormal, rate.NewLimiter(rate.Inf, mebibyte)), 0
+		defer job.Finish()
+		for job.slot.slots, job.pacer = (&slotSet{slotCount: 1}), p; job.TakeStep(recordStepSize) == nil; {
+			totalSize += recordStepSize
+		}
+		if meanRate := float64(totalSize) / duration.Seconds(); meanRate < minPacedRate/2 {
+			t.Errorf("meanRate=%.0f beside %d catch-ups, expected at least %d", meanRate, catchUpCount, minPacedRate/2)
+		}
+	})
 }

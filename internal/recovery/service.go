@@ -32,7 +32,7 @@ const (
 	DefaultPeerTimeout    = 10 * time.Second
 )
 
-// urgencyPollInterval is how often a transfer that waits for a slot calls IsUrgent.
+// urgencyPollInterval is how often a transfer calls IsUrgent.
 const urgencyPollInterval = 100 * time.Millisecond
 
 var (
@@ -221,7 +221,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	// A read of a hung disk cannot be interrupted, so the transfer ends without it.
 	written := make(chan error, 1)
 	go func() {
-		peer.job = s.startJob(peer, request, s.outgoing)
+		s.startJob(peer, request, s.outgoing)
 		defer peer.job.Finish()
 		output := bufio.NewWriterSize(peer, maxChunkSize)
 		written <- s.runWatched(peer, cancel, func() error {
@@ -285,7 +285,7 @@ func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Con
 }
 
 func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol.Position, err error) {
-	peer.job = s.startJob(peer, request, s.incoming)
+	s.startJob(peer, request, s.incoming)
 	defer peer.job.Finish()
 	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	var accepted []byte
@@ -355,12 +355,9 @@ func (s *Service) acquireSlot(ctx context.Context, request offer, limits directi
 	return sync.OnceFunc(func() { slots.Release(1) }), nil
 }
 
-func (s *Service) startJob(peer *stream, request offer, limits directionLimits) *background.Job {
-	priority := background.PriorityNormal
-	if s.isUrgent(request) {
-		priority = background.PriorityUrgent
-	}
-	return background.StartJob(peer.ctx, priority, limits.throttle)
+func (s *Service) startJob(peer *stream, request offer, limits directionLimits) {
+	peer.job = background.StartJob(peer.ctx, background.PriorityNormal, limits.throttle)
+	peer.isUrgent = func() bool { return s.isUrgent(request) }
 }
 
 func (s *Service) cancelWhenObsolete(ctx context.Context, cancel context.CancelCauseFunc, request offer) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/diskspace"
 	"syncset/internal/engine"
@@ -277,6 +278,20 @@ func TestTransferThatBecomesUrgentOvertakesRoutineOnes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	requireNoError(t, <-sender.startSending(ctx, receiver, urgentCopy))
+}
+
+func TestRunningTransferFollowsItsUrgency(t *testing.T) {
+	isUrgent := false
+	service, peer := &Service{options: Options{IsUrgent: func(protocol.CopyID) bool { return isUrgent }}}, &stream{ctx: t.Context()}
+	service.startJob(peer, offer{}, directionLimits{})
+	defer peer.job.Finish()
+	for _, expected := range []background.Priority{background.PriorityNormal, background.PriorityUrgent, background.PriorityNormal} {
+		isUrgent = expected == background.PriorityUrgent
+		time.Sleep(urgencyPollInterval)
+		if requireNoError(t, peer.recordLocalRead(0)); peer.job.Priority != expected {
+			t.Errorf("priority=%v with isUrgent=%t, expected %v", peer.job.Priority, isUrgent, expected)
+		}
+	}
 }
 
 func FuzzDecodeOffer(f *testing.F) {

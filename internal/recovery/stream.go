@@ -83,8 +83,11 @@ type stream struct {
 	connection *transport.Conn
 	timeout    time.Duration
 	// job paces Read and Write.
-	job       *background.Job
-	bytesSent *atomic.Uint64
+	job *background.Job
+	// isUrgent sets its priority, again from urgencyPollTime on.
+	isUrgent        func() bool
+	urgencyPollTime time.Time
+	bytesSent       *atomic.Uint64
 	// checkChunk precedes the delivery of each received chunk, and may end the transfer.
 	checkChunk func(size int) error
 	// progress counts the starts and the ends of Read and Write, so it is even while their caller runs.
@@ -187,11 +190,22 @@ func (s *stream) sendResult(kind frameKind, cause error) error {
 	return cause
 }
 
+// takeStep follows the urgency, because the shard can lose another copy during a transfer of hours.
+func (s *stream) takeStep(size int) error {
+	if now := time.Now(); !now.Before(s.urgencyPollTime) {
+		s.job.Priority, s.urgencyPollTime = background.PriorityNormal, now.Add(urgencyPollInterval)
+		if s.isUrgent() {
+			s.job.Priority = background.PriorityUrgent
+		}
+	}
+	return s.job.TakeStep(size)
+}
+
 // recordLocalRead is a step of the transfer that needs no network, and so does not count toward its rate.
 func (s *stream) recordLocalRead(int) error {
 	s.progress.Add(1)
 	defer s.progress.Add(1)
-	return s.job.TakeStep(0)
+	return s.takeStep(0)
 }
 
 // Write implements io.Writer.
@@ -201,7 +215,7 @@ func (s *stream) Write(data []byte) (int, error) {
 	writtenSize := 0
 	for writtenSize < len(data) {
 		chunk := data[writtenSize:min(len(data), writtenSize+maxChunkSize)]
-		if err := s.job.TakeStep(len(chunk)); err != nil {
+		if err := s.takeStep(len(chunk)); err != nil {
 			return writtenSize, err
 		}
 		if err := s.connection.WriteFrame(append(append(s.chunkFrame[:0], byte(frameChunk)), chunk...)); err != nil {
@@ -223,7 +237,7 @@ func (s *stream) Read(buffer []byte) (int, error) {
 			err = s.checkChunk(len(chunk))
 		}
 		if err == nil {
-			err = s.job.TakeStep(len(chunk))
+			err = s.takeStep(len(chunk))
 		}
 		if err != nil {
 			return 0, err

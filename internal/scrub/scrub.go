@@ -116,18 +116,19 @@ func (s *Scrubber) ReportReadError(copyID protocol.CopyID, err error) {
 // scrubCopies takes the copies in random order, so that frequent restarts starve none.
 func (s *Scrubber) scrubCopies(ctx context.Context) {
 	for copyID, isDamaged := range s.engine.ListCopies() {
-		if isDamaged || !errors.Is(s.validateCopy(ctx, copyID, s.limiter), engine.ErrUnreadable) || !timeutil.SleepFor(ctx, maxReadErrorDuration) {
+		if isDamaged || !errors.Is(s.validateCopy(ctx, copyID, background.PriorityLow), engine.ErrUnreadable) || !timeutil.SleepFor(ctx, maxReadErrorDuration) {
 			continue
 		}
-		if err := s.validateCopy(ctx, copyID, s.urgentLimiter); errors.Is(err, engine.ErrUnreadable) {
+		if err := s.validateCopy(ctx, copyID, background.PriorityNormal); errors.Is(err, engine.ErrUnreadable) {
 			s.engine.MarkDamaged(copyID, fmt.Errorf("the scrub failed twice: %w", err))
 		}
 	}
 }
 
+// restoreCopies is urgent, because the shard of such a copy acknowledges no write without it.
 func (s *Scrubber) restoreCopies(ctx context.Context) {
 	for _, copyID := range s.options.ListRestorableCopies() {
-		if s.validateCopy(ctx, copyID, s.urgentLimiter) == nil {
+		if s.validateCopy(ctx, copyID, background.PriorityUrgent) == nil {
 			s.mutex.Lock()
 			delete(s.readErrors, copyID)
 			s.mutex.Unlock()
@@ -137,10 +138,10 @@ func (s *Scrubber) restoreCopies(ctx context.Context) {
 }
 
 // validateCopy leaves a checksum mismatch to the engine, which marks the copy damaged.
-func (s *Scrubber) validateCopy(ctx context.Context, copyID protocol.CopyID, limiter *rate.Limiter) error {
-	priority := background.PriorityLow
-	if limiter == s.urgentLimiter {
-		priority = background.PriorityNormal
+func (s *Scrubber) validateCopy(ctx context.Context, copyID protocol.CopyID, priority background.Priority) error {
+	limiter := s.urgentLimiter
+	if priority == background.PriorityLow {
+		limiter = s.limiter
 	}
 	job := background.StartJob(ctx, priority, limiter)
 	defer job.Finish()

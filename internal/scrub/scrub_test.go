@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
 )
@@ -121,4 +122,21 @@ func TestScrubRepeatsAFailedReadBeforeItDamagesTheCopy(t *testing.T) {
 			e.requireDamagedAfter(t, time.Minute+maxReadErrorDuration, expected)
 		})
 	}
+}
+
+func TestLatencyOfOtherShardsDoesNotDelayTheReturnOfADamagedCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sampleInterval, targetLatency = 100 * time.Millisecond, 50 * time.Millisecond
+		_, e := startScrubber(t, 0)
+		e.MarkDamaged(1, nil)
+		for range (restoreInterval + 3*time.Second/2) / sampleInterval {
+			background.ObserveWriteLatency(targetLatency, targetLatency)
+			time.Sleep(sampleInterval)
+		}
+		defer func() { // This ends the process's limit.
+			time.Sleep(time.Minute)
+			background.ObserveWriteLatency(time.Millisecond, targetLatency)
+		}()
+		e.requireDamagedAfter(t, 0, false)
+	})
 }
