@@ -64,7 +64,8 @@ type Effects interface {
 //   - It stays up despite either if a shard would otherwise lack min_in_sync_copies.
 //   - It is slow if its replication links or its syncs take much longer than those of the other nodes (latency.go,
 //     outliers.go). It then hands off its primaries, and its copies follow outside the in-sync sets until it has kept
-//     up for a while (slowness.go).
+//     up for a while (slowness.go). Its primaries return in steps, and a node that is merely late gives up some of
+//     them (shedding.go). Package placement limits how many the other nodes take.
 //
 // Three mechanisms need no verdict of the leader. A primary asks to remove a replica that makes no progress for
 // FailureTimeout (package replication). A linkmonitor.Monitor relays around one bad link. And nodes that wait for

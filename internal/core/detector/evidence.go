@@ -172,7 +172,8 @@ func (d *Detector) evaluateEvidence() {
 		excess := max(0, max(commonJitter, suspect.jitter.GetValue(d.now))-minTimeout/3)
 		// Without spare CPU time, a flush or a garbage collection stalls one process for longer than its jitter predicts.
 		mayBeStalled := suspect.Health.GetIsShortOfCpu() || 4*shortOfCPUCount > upCount
-		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
+		// Beside a lost rack, a wrong verdict costs a log copy for each of the node's shards, and doubles the load of its few peers.
+		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) && (!d.planner.HasLostRack() || !d.isRequiredForMinInSync(suspect)) {
 			d.markProvisionallyDown(suspect)
 		}
 		// Two such processes can stall at the same time.

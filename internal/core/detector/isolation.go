@@ -162,6 +162,7 @@ func (d *Detector) evaluateRemovalRequests(monitor *NodeMonitor) {
 		case peer == nil || d.now-requestTime > removalRequestWindow || requestTime < peer.returnTime:
 			delete(isolation.removalRequestTimes, id)
 		case !d.hasWorkedSince(peer, requestTime):
+		case d.hasReplicatedSince(monitor, peer, requestTime-d.options.FailureTimeout+settlingPeriod): // The link is saturated, not cut.
 		case peer.Status.Rank <= RankSlow:
 			healthyPeers = append(healthyPeers, peer)
 			peerRacks[peer.Record.Rack] = true

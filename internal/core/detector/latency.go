@@ -102,6 +102,17 @@ func (d *Detector) HandleLatencyReport(node protocol.NodeID, report *protocol.La
 	}
 }
 
+// hasReplicatedSince reports whether one of the nodes has reported an acknowledgement by the other after startTime.
+// A report about a slow node does not count, since it can also describe a missing acknowledgement.
+func (d *Detector) hasReplicatedSince(a, b *NodeMonitor, startTime time.Duration) bool {
+	for _, link := range [...][2]protocol.NodeID{{a.Record.Id, b.Record.Id}, {b.Record.Id, a.Record.Id}} {
+		if s := d.latencies.byLink[link]; s != nil && s.peer.slowness.verdict == nil && s.samples[0].arrivalTime > startTime {
+			return true
+		}
+	}
+	return false
+}
+
 // updateLatencies drops expired series, assigns the others to their nodes, and derives the baseline.
 func (d *Detector) updateLatencies() {
 	t := &d.latencies

@@ -21,6 +21,8 @@ const (
 	longDelayFactor = 4
 	// Late reports that are less than stallSpacing apart belong to one stall.
 	stallSpacing = linkmonitor.LatencyReportInterval * 11 / 10
+	// Evidence needs a late report within maxEvidenceAge, so that the last node to recover from a common overload is no outlier.
+	maxEvidenceAge = 2 * linkmonitor.LatencyReportInterval
 )
 
 // latencyRule holds if at least minShare of the last reportCount reports of a node's links exceed factor times the
@@ -28,6 +30,8 @@ const (
 type latencyRule struct {
 	reportCount, minStallCount int
 	minShare, factor           float64
+	// isInbound omits the node's reports about its peers.
+	isInbound bool
 }
 
 var (
@@ -36,14 +40,18 @@ var (
 	// steadyRule finds a constant delay, and intermittentRule one that comes and goes.
 	steadyRule       = latencyRule{reportCount: 6, minShare: 0.7, factor: 1}
 	intermittentRule = latencyRule{reportCount: 16, minShare: 0.4, factor: 1}
+	// stutterRule finds short pauses at a low load. They delay few of the node's own measurements, which begin while it runs.
+	stutterRule = latencyRule{reportCount: 12, minStallCount: 4, minShare: 0.2, factor: 1, isInbound: true}
 	// stallRule finds packet loss, which stops one link at a time for a retransmission timeout.
 	stallRule = latencyRule{reportCount: seriesLength, minStallCount: 3, minShare: 0.01, factor: longDelayFactor}
 
 	// exclusionRule finds that writes still wait for a slow node after its handoffs.
 	exclusionRule = latencyRule{reportCount: 2, minShare: 0.25, factor: 1}
+	// keepUpRule finds that a node cannot take more load.
+	keepUpRule = latencyRule{reportCount: 8, minShare: 0.3, factor: 1}
 	// probationRules find that a slow node does not keep up yet.
 	probationRules = []latencyRule{
-		{reportCount: 8, minShare: 0.3, factor: 1},
+		keepUpRule, stutterRule,
 		{reportCount: seriesLength, minStallCount: 2, factor: longDelayFactor},
 	}
 )
@@ -96,15 +104,32 @@ func (l lateReports) satisfiesRule(rule latencyRule) bool {
 	return l.getShare() >= rule.minShare && stallCount >= rule.minStallCount
 }
 
-// findLateLinks counts a link whichever end has reported it, so a node that finds all of its peers slow is the
-// suspect itself.
-func (d *Detector) findLateLinks(monitor *NodeMonitor, rule latencyRule) lateReports {
-	return d.findLateReports(monitor.slowness.series, rule, (*latencySeries).isComparableLink)
+// findCurrentLateReports omits the reports from before a returning node last shed primaries.
+func (d *Detector) findCurrentLateReports(monitor *NodeMonitor, list []*latencySeries, rule latencyRule, isSelected func(*latencySeries) bool) lateReports {
+	late := d.findLateReports(list, rule, isSelected)
+	late.samples = slices.DeleteFunc(late.samples, func(sample latencySample) bool {
+		return sample.arrivalTime < monitor.slowness.shedding.getEvidenceStartTime()
+	})
+	return late
 }
 
-// findLateAcknowledgements examines only the primaries' reports about the node.
+// selectLinks accepts the links that are evidence about the node. A link counts whichever end has reported it, so a node that finds
+// all of its peers slow is the suspect itself. It counts only for the end with more late reports, so a saturated node incriminates no peer.
+func selectLinks(monitor *NodeMonitor, rule latencyRule) func(*latencySeries) bool {
+	return func(s *latencySeries) bool {
+		return s.isComparableLink() && (!rule.isInbound || s.peer == monitor) && s.getOtherEnd(monitor).slowness.lateShare <= monitor.slowness.lateShare
+	}
+}
+
+func (d *Detector) findLateLinks(monitor *NodeMonitor, rule latencyRule) lateReports {
+	return d.findCurrentLateReports(monitor, monitor.slowness.series, rule, selectLinks(monitor, rule))
+}
+
+// findLateAcknowledgements examines only the reports about the node by primaries that are not late themselves.
 func (d *Detector) findLateAcknowledgements(monitor *NodeMonitor, rule latencyRule) lateReports {
-	return d.findLateReports(monitor.slowness.series, rule, func(s *latencySeries) bool { return s.observer != monitor && s.observer.slowness.verdict == nil })
+	return d.findLateReports(monitor.slowness.series, rule, func(s *latencySeries) bool {
+		return s.observer != monitor && s.observer.slowness.verdict == nil && s.observer.slowness.lateShare < steadyRule.minShare
+	})
 }
 
 // reportCounts is a lateReports without its samples.
@@ -173,23 +198,26 @@ func (d *Detector) getBackgroundShare(monitor *NodeMonitor, key backgroundKey) (
 	return float64(b.total.lateCount-own.lateCount) / float64(max(1, examinedCount)), examinedCount > 0
 }
 
-// findEvidence returns the evidence that the node is slow by rule, or nil. The reports of its links must come from
-// several locations. Its disk has one observer, so a higher share of those reports must be late.
-func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) *protocol.Slowness {
-	links, syncs := d.findLateLinks(monitor, rule), d.findLateReports(monitor.slowness.series, rule, (*latencySeries).isDisk)
+// findEvidence returns the evidence that the node is late by rule, or nil. It justifies a verdict only if isConclusive: the node
+// stands out from the rest, and the reports of its links come from several locations. Its disk has one observer, so a higher share of those reports must be late.
+func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) (_ *protocol.Slowness, isConclusive bool) {
+	links, syncs := d.findLateLinks(monitor, rule), d.findCurrentLateReports(monitor, monitor.slowness.series, rule, (*latencySeries).isDisk)
 	hasSlowDisk := syncs.getShare() >= (1+rule.minShare)/2 && d.isOutlier(monitor, syncs, rule, true)
-	if !hasSlowDisk && !d.isOutlier(monitor, links, rule, false) {
-		return nil
+	isRecent := func(sample latencySample) bool { return d.now-sample.arrivalTime <= maxEvidenceAge }
+	if !hasSlowDisk && !links.satisfiesRule(rule) || !slices.ContainsFunc(links.samples, isRecent) && !slices.ContainsFunc(syncs.samples, isRecent) {
+		return nil, false
 	}
 	peers, locations := map[*NodeMonitor]bool{}, map[string]bool{}
 	for index, s := range monitor.slowness.series {
-		late := d.findLateReports(monitor.slowness.series[index:index+1], rule, (*latencySeries).isComparableLink)
+		late := d.findCurrentLateReports(monitor, monitor.slowness.series[index:index+1], rule, selectLinks(monitor, rule))
 		if peer := s.getOtherEnd(monitor); late.getShare() >= rule.minShare {
 			peers[peer], locations[getLocation(peer, monitor)] = true, true
 		}
 	}
-	if !hasSlowDisk && len(locations) < requiredLocationCount {
-		return nil
+	isConclusive = hasSlowDisk || len(locations) >= requiredLocationCount && d.isOutlier(monitor, links, rule, false)
+	// Fewer primaries cure neither one bad link nor occasional stalls.
+	if !isConclusive && (len(peers) < requiredLocationCount || rule.minStallCount > 0) {
+		return nil, false
 	}
 	evidence := &protocol.Slowness{
 		PeerCount: uint32(len(peers)), ReplicationLatencyUs: links.getMedianMicroseconds(), BaselineLatencyUs: uint32(d.latencies.baseline.Microseconds()),
@@ -197,7 +225,7 @@ func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) *protoco
 	if syncs.getShare() >= max(rule.minShare, 0.5) {
 		evidence.SyncLatencyUs = syncs.getMedianMicroseconds()
 	}
-	return evidence
+	return evidence, isConclusive
 }
 
 // isHot reports whether the node carries much more load than the others, as the nodes of a hot shard do.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/core/invariant"
+	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
 )
 
@@ -48,6 +49,9 @@ func (d *Detector) updateMonitor(record *protocol.Node) {
 		monitor.lastHeardTime, monitor.reconnectDeadline = d.now, d.now+d.options.FailureTimeout
 		monitor.isSuspected, monitor.isProvisionallyDown, monitor.evidence = false, false, nodeEvidence{}
 		monitor.slowness = slownessHistory{verdict: record.Slowness, verdictTime: d.now, lastSlowTime: d.now}
+		if record.Slowness != nil {
+			monitor.slowness.shedding.increaseLevel(d.now, placement.MaxShedLevel)
+		}
 		d.latencies.deleteNode(record.Id)
 		if monitor.Record != nil {
 			monitor.slowness.earliestVerdictTime = d.now + restartGrace

@@ -136,7 +136,7 @@ func (d *Detector) resetBackoff(monitor *NodeMonitor) {
 func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	previous, health := monitor.Status, monitor.Health
 	status := Status{IsHandoffDelayed: d.now < monitor.handoffRetryTime}
-	status.IsSlow = monitor.slowness.verdict != nil
+	status.IsSlow, status.ShedLevel = monitor.slowness.verdict != nil, monitor.slowness.shedding.level
 	// A process that is short of CPU time, or was paused, measures long fsyncs on a healthy disk.
 	isDiskStalled := health.GetIsDiskStalled() && (previous.IsDegraded || getSchedulingDelay(health) < d.options.FailureTimeout/6)
 	if !monitor.hasSymptom {
@@ -171,7 +171,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if status.IsHealthy && !status.IsSlow {
 		monitor.lastHealthyTime = d.now
 	}
-	status.NeedsRebuild = monitor.Record.IsReplaced || (!status.IsHealthy || status.IsSlow) && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
+	status.NeedsRebuild = monitor.Record.IsReplaced || (!status.IsHealthy || monitor.slowness.needsRebuild) && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
 	status.Rank = d.computeRank(monitor, status)
 	status.AcceptsPrimaries = status.Rank == RankEligible
 	if status == previous {
@@ -185,7 +185,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if d.degradedNodeCount < 0 || d.degradedNodeCount > len(d.monitorList) {
 		invariant.ReportViolation("degradedNodeCount=%d with %d nodes", d.degradedNodeCount, len(d.monitorList))
 	}
-	if status.IsUp != previous.IsUp || status.IsSlow != previous.IsSlow {
+	if status.IsUp != previous.IsUp {
 		d.balancingStartTime = max(d.balancingStartTime, d.now+balancingDelay)
 	}
 	monitor.Status = status

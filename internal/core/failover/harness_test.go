@@ -250,7 +250,7 @@ func (h *harness) requestAdditions() {
 				h.catchUpStart[listed.Id] = h.now
 			}
 			node := h.nodes[listed.NodeId]
-			if h.isPartitioned(shard.GetPrimary().GetNodeId(), node.id) {
+			if h.isPartitioned(shard.GetPrimary().GetNodeId(), node.id) || h.state.IsCopyExcluded(shard, node.id) {
 				return false
 			}
 			return !h.blocksCatchUp && !node.blocksCatchUp && node.isWorking() && !node.health.GetIsDiskStalled() && h.now-h.catchUpStart[listed.Id] >= catchUpDuration

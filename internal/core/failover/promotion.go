@@ -71,6 +71,9 @@ func (p *promoter) shouldPromote(shard *protocol.Shard) bool {
 	if limit == detector.RankEligible {
 		return false
 	}
+	if limit == detector.RankSlow {
+		return p.chooseSuccessor(shard) != nil // A slow primary works, so its shard is never sealed.
+	}
 	members := p.listSealableMembers(shard)
 	for _, member := range members {
 		if p.state.IsCopyVerified(member) && !member.IsLogCopy && p.detector.GetNode(member.NodeId).Status.Rank < limit {
@@ -106,7 +109,8 @@ func (p *promoter) chooseSuccessor(shard *protocol.Shard) *protocol.Copy {
 		return nil
 	}
 	candidates := slices.DeleteFunc(p.listSealableMembers(shard), func(member *protocol.Copy) bool {
-		return !p.state.IsCopyStarted(member) || p.detector.GetNode(member.NodeId).Status.Rank >= limit
+		return !p.state.IsCopyStarted(member) || p.detector.GetNode(member.NodeId).Status.Rank >= limit ||
+			limit == detector.RankSlow && !p.planner.HasRoomForPrimary(shard.Id, member.NodeId)
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -12,7 +12,7 @@ import (
 type balancingScope uint8
 
 const (
-	// scopeOverload hands off only the primaries of overloaded nodes.
+	// scopeOverload hands off only the primaries of nodes that are overloaded or shed them, and returns those.
 	scopeOverload balancingScope = iota
 	// scopePrimaries applies if all such nodes are in lost racks, and those are at least 1/lostRackDivisor of all racks. The
 	// other nodes then have no capacity for an uneven load.
@@ -61,8 +61,8 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 		}
 		if successor := p.findTrafficHandoffTarget(shard); successor != nil {
 			p.planHandoff(plan, shard, successor)
-		} else if scope >= scopePrimaries && (scope < scopeAll || p.unsettledShards[shard.Id] || !p.planMove(plan, shard, bounds)) {
-			p.planPrimaryMove(plan, shard, meanPrimaryCount)
+		} else if scope < scopeAll || p.unsettledShards[shard.Id] || !p.planMove(plan, shard, bounds) {
+			p.planPrimaryMove(plan, shard, meanPrimaryCount, scope)
 		}
 	}
 }
@@ -84,10 +84,6 @@ func improvesBalance(source, target copyCounts) bool {
 
 func (l *indexLoads) getCopyCounts(node *nodeEntry) copyCounts {
 	return copyCounts{l.getLoad(node).copyCount, node.total.copyCount}
-}
-
-func (l *indexLoads) getPrimaryCounts(node *nodeEntry) copyCounts {
-	return copyCounts{l.getLoad(node).primaryCount, node.total.primaryCount}
 }
 
 // targetBounds holds lower bounds for the possible targets of an index's moves, which spare a balanced shard the search for one.
@@ -189,23 +185,26 @@ func (p *Planner) findMoveTarget(shard *protocol.Shard, source *nodeEntry, bound
 }
 
 // planPrimaryMove hands off a primary whose copy is surplus, or whose node leads too many shards.
-func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimaryCount float64) {
+func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimaryCount float64, scope balancingScope) {
 	entry, target := p.shards[shard.Id], p.findHandoffTarget(shard)
 	if target == nil || !p.state.IsPrimaryAvailable(shard) {
 		return
 	}
-	sourceCounts, targetCounts := entry.index.getPrimaryCounts(entry.primary), entry.index.getPrimaryCounts(p.nodes[target.NodeId])
-	crossesMean := float64(sourceCounts.inIndex) > meanPrimaryCount && float64(targetCounts.inIndex) < meanPrimaryCount
-	movedTraffic := entry.traffic.getPrimaryTraffic()
-	shouldMove := improvesBalance(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass) &&
-		float64(p.nodes[target.NodeId].traffic+movedTraffic) <= p.getMaxTrafficForCounts(entry.primary, movedTraffic)
+	source, targetNode, movedTraffic := entry.primary, p.nodes[target.NodeId], entry.traffic.getPrimaryTraffic()
+	needsRelief := p.needsRelief(entry)
+	if scope == scopeOverload && !needsRelief && targetNode.condition.ShedLevel == 0 {
+		return
+	}
+	crossesMean := float64(entry.index.getLoad(source).primaryCount) > meanPrimaryCount && float64(entry.index.getLoad(targetNode).primaryCount) < meanPrimaryCount
+	shouldMove := p.improvesPrimaryBalance(entry, targetNode) && (crossesMean || needsRelief || !p.isDirectPass) &&
+		(source.condition.ShedLevel > targetNode.condition.ShedLevel || float64(targetNode.traffic+movedTraffic) <= p.getMaxTrafficForCounts(source, movedTraffic))
 	if p.unsettledShards[shard.Id] {
 		completeShard := shard.OmitLogCopies()
 		copies := p.classifyCopies(completeShard)
 		if len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard) || p.hasSurplusInLiveRacks(completeShard, copies) {
-			shouldMove = p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
-		} else if !p.lacksOnlyLostRacks(shard, copies) || len(shard.InSync) > len(copies.finalNodes) || len(entry.receivers) > 0 {
-			return
+			shouldMove = scope > scopeOverload && p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
+		} else if len(copies.finalNodes) < int(shard.MinInSyncCopies) || len(shard.InSync) > len(copies.finalNodes) || len(entry.receivers) > 0 {
+			return // A handoff would interrupt the repair.
 		}
 	}
 	if shouldMove {
@@ -225,12 +224,15 @@ func (p *Planner) canHandOff(shard *protocol.Shard) bool {
 
 func (p *Planner) canSucceedPrimary(shard *protocol.Shard, member *protocol.Copy) bool {
 	node := p.nodes[member.NodeId]
-	isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && p.shards[shard.Id].primary.condition.IsDiskFull
+	entry := p.shards[shard.Id]
+	isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && entry.primary.condition.IsDiskFull ||
+		node.condition.IsSlow && node.condition.IsHealthy && entry.primary != nil && p.isAbovePrimaryLimit(entry.index, entry.primary, 0)
 	return member.Id != shard.PrimaryCopyId && p.state.IsCopyStarted(member) && isEligible && !node.record.IsDraining
 }
 
 // findHandoffTarget returns the started replica whose node leads the fewest shards, or nil. A node in a backoff is the
-// last choice, and only of a primary on a full disk, whose shard refuses writes until the handoff.
+// last choice, and only of a primary on a full disk, whose shard refuses writes until the handoff. A slow node is a choice
+// only of a node above the primary limit.
 func (p *Planner) findHandoffTarget(shard *protocol.Shard) *protocol.Copy {
 	var best *protocol.Copy
 	for _, member := range shard.InSync {
@@ -239,7 +241,7 @@ func (p *Planner) findHandoffTarget(shard *protocol.Shard) *protocol.Copy {
 			continue
 		}
 		if best == nil || cmp.Or(
-			compareBools(p.nodes[best.NodeId].condition.AcceptsPrimaries, node.condition.AcceptsPrimaries),
+			compareBools(node.isInBackoff(), p.nodes[best.NodeId].isInBackoff()),
 			p.ComparePrimaryLoads(shard.Id, member.NodeId, best.NodeId),
 		) < 0 {
 			best = member

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -51,6 +50,10 @@ func (n *nodeEntry) canCatchUp() bool {
 	return n.condition.IsHealthy && !n.condition.IsSlow
 }
 
+func (n *nodeEntry) isInBackoff() bool {
+	return !n.condition.AcceptsPrimaries && !n.condition.IsSlow
+}
+
 func (n *nodeEntry) isReceiving() bool {
 	return len(n.receivedShards) > 0
 }
@@ -81,10 +84,6 @@ func (l *indexLoads) addLoad(node *nodeEntry, change load) {
 		counts.copyCount += change.copyCount
 		counts.primaryCount += change.primaryCount
 	}
-}
-
-func (l *indexLoads) comparePrimaryLoads(a, b *nodeEntry) int {
-	return cmp.Or(cmp.Compare(l.getLoad(a).primaryCount, l.getLoad(b).primaryCount), cmp.Compare(a.total.primaryCount, b.total.primaryCount))
 }
 
 // shardEntry records what a shard contributes to its nodes' counters.
@@ -187,12 +186,6 @@ func (p *Planner) CountNewPrimary(id protocol.ShardID, node protocol.NodeID) {
 	entry.addContribution(-1)
 	entry.primary = p.nodes[node]
 	entry.addContribution(1)
-}
-
-// ComparePrimaryLoads returns a negative number if node a leads fewer shards of this shard's index
-// than node b, or as many and fewer in total.
-func (p *Planner) ComparePrimaryLoads(id protocol.ShardID, a, b protocol.NodeID) int {
-	return p.shards[id].index.comparePrimaryLoads(p.nodes[a], p.nodes[b])
 }
 
 // targetQuery describes the node that a new copy needs.

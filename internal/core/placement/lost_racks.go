@@ -25,6 +25,11 @@ func (p *Planner) getLostRacks() map[string]bool {
 	return p.lostRacks
 }
 
+// HasLostRack reports whether a whole rack is down.
+func (p *Planner) HasLostRack() bool {
+	return len(p.getLostRacks()) > 0
+}
+
 // countNodesInLostRacks omits a draining node that is up, because its copies still work.
 func (p *Planner) countNodesInLostRacks(nodes []*nodeEntry) (nodeCount int) {
 	for _, node := range nodes {

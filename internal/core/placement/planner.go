@@ -32,6 +32,8 @@ type NodeCondition struct {
 	AcceptsPrimaries bool
 	// IsSlow means that the node gets a new copy only if no other node can.
 	IsSlow bool
+	// ShedLevel, up to MaxShedLevel, lowers the node's share of the primaries.
+	ShedLevel uint8
 	// NeedsRebuild means that the node has been unhealthy or slow for the rebuild delay, or was replaced.
 	NeedsRebuild bool
 	// IsDiskFull means that each shard with a member on the node refuses writes.
@@ -72,6 +74,9 @@ type Planner struct {
 	// totalTraffic sums that of all shards.
 	totalTraffic  shardTraffic
 	trafficLimits trafficLimits
+	// maxPrimaryFraction is the primary limit as a fraction of all primaries.
+	maxPrimaryFraction float64
+	hasSheddingNode    bool
 	// expectsDiskReports bounds the wait of awaitsDiskReports.
 	expectsDiskReports bool
 
@@ -131,6 +136,7 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 	}
 	if len(delta.Nodes)+len(delta.DeletedNodeIds) > 0 {
 		p.rackCount, p.lostRacks = state.CountRacks(), nil
+		p.updatePrimaryLimit()
 		p.requestPasses()
 	}
 }
@@ -143,6 +149,7 @@ func (p *Planner) requestPasses() {
 func (p *Planner) SetNodeCondition(id protocol.NodeID, condition NodeCondition) {
 	if node := p.nodes[id]; node.condition != condition {
 		node.condition, p.lostRacks = condition, nil
+		p.updatePrimaryLimit()
 		p.refreshNode(node)
 	}
 }

@@ -122,7 +122,8 @@ func (p *Planner) findTrafficHandoffTarget(shard *protocol.Shard) (best *protoco
 	maxTraffic := max(p.getMaxTrafficForRelief(source), p.trafficLimits.handoff)
 	for _, member := range shard.InSync {
 		node := p.nodes[member.NodeId]
-		if p.canSucceedPrimary(shard, member) && node.condition.AcceptsPrimaries && float64(node.traffic+movedTraffic) <= maxTraffic &&
+		if p.canSucceedPrimary(shard, member) && node.condition.AcceptsPrimaries && node.condition.ShedLevel <= source.condition.ShedLevel &&
+			float64(node.traffic+movedTraffic) <= maxTraffic &&
 			(best == nil || node.traffic < p.nodes[best.NodeId].traffic) {
 			best = member
 		}

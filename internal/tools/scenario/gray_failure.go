@@ -24,6 +24,8 @@ const (
 	slowNodeDelay = 80 * time.Millisecond
 	// A flapping node is paused for flapPeriod, and then runs for as long.
 	flapPeriod = time.Second
+	// A stuttering node's pauses are too short for it to be declared down.
+	stutterPause, stutterRun = 40 * time.Millisecond, 30 * time.Millisecond
 )
 
 // grayFault degrades a node that the control plane may still hear.
@@ -50,7 +52,8 @@ var grayFaults = []grayFault{
 		inject: func(s *Session, node *devcluster.Process) (func() error, error) {
 			return s.blockPeers(node, s.Cluster.GetNodes()), nil
 		}},
-	{name: "flapping-node", description: "A node is paused for every other second", failsClients: true, blocksPrimaries: true, inject: startFlapping},
+	{name: "flapping-node", description: "A node is paused for every other second", failsClients: true, blocksPrimaries: true, inject: buildPauseFault(flapPeriod, flapPeriod)},
+	{name: "stuttering-node", description: "A node is paused for 40 of every 70 ms", failsClients: true, blocksPrimaries: true, inject: buildPauseFault(stutterPause, stutterRun)},
 }
 
 func init() {
@@ -98,23 +101,29 @@ func delayMessages(s *Session, node *devcluster.Process) (undo func() error, err
 	}, nil
 }
 
-func startFlapping(_ *Session, node *devcluster.Process) (undo func() error, err error) {
+func buildPauseFault(pauseDuration, runDuration time.Duration) func(*Session, *devcluster.Process) (func() error, error) {
+	return func(_ *Session, node *devcluster.Process) (func() error, error) {
+		return startPausing(node, pauseDuration, runDuration), nil
+	}
+}
+
+func startPausing(node *devcluster.Process, pauseDuration, runDuration time.Duration) (undo func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() {
 		var err error
 		for err == nil && ctx.Err() == nil {
 			err = node.Pause()
-			_ = SleepFor(ctx, flapPeriod) // Cancellation ends the loop.
+			_ = SleepFor(ctx, pauseDuration) // Cancellation ends the loop.
 			err = errors.Join(err, node.Resume())
-			_ = SleepFor(ctx, flapPeriod)
+			_ = SleepFor(ctx, runDuration)
 		}
 		result <- err
 	}()
 	return func() error {
 		cancel()
 		return <-result
-	}, nil
+	}
 }
 
 func (f grayFault) executeScenario(ctx context.Context, s *Session) error {

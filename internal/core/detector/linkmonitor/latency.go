@@ -33,10 +33,10 @@ type histogram struct {
 	buckets     [bucketCount]uint32
 }
 
-// getQuantile returns microseconds.
+// getQuantile returns microseconds. It rounds the rank up, so that a high quantile of few samples is their maximum.
 func (h *histogram) getQuantile(quantile float64) uint32 {
 	index := 0
-	for rank := uint32(quantile * float64(h.sampleCount-1)); rank >= h.buckets[index]; index++ {
+	for rank := uint32(math.Ceil(quantile*float64(h.sampleCount))) - 1; rank >= h.buckets[index]; index++ {
 		rank -= h.buckets[index]
 	}
 	return uint32(math.Exp2((float64(index) + 0.5) / bucketsPerDoubling))

@@ -1,0 +1,74 @@
+package detector
+
+import (
+	"time"
+
+	"syncset/internal/core/detector/linkmonitor"
+	"syncset/internal/core/placement"
+)
+
+const (
+	// shedIncrement is how far evidence against a node raises its level. The level falls by one at a time.
+	shedIncrement = 2
+	// The time between two decrements doubles with each increase. It starts again after stepIntervalWindow without one.
+	baseStepInterval, maxStepInterval = time.Second, 30 * time.Second
+	stepIntervalWindow                = 10 * time.Minute
+	// settlingPeriod covers the handoffs, and the report that began before them.
+	settlingPeriod = 2 * linkmonitor.LatencyReportInterval
+	// minIncreaseInterval lets the reports show the effect of an increase.
+	minIncreaseInterval = settlingPeriod + 3*linkmonitor.LatencyReportInterval
+)
+
+// sheddingController finds how many primaries a node can lead. A node without primaries looks fast whatever its capacity,
+// so only leading a few more shows that it can.
+type sheddingController struct {
+	// level is the node's placement.NodeCondition.ShedLevel.
+	level                  uint8
+	stepInterval           time.Duration
+	increaseTime, stepTime time.Duration
+	// isReturning is set from a decrement until the level is zero.
+	isReturning bool
+}
+
+func (c *sheddingController) increaseLevel(now time.Duration, increment uint8) {
+	if now-c.increaseTime > stepIntervalWindow {
+		c.stepInterval = 0
+	}
+	c.level = min(c.level+increment, placement.MaxShedLevel)
+	c.stepInterval = min(max(2*c.stepInterval, baseStepInterval), maxStepInterval)
+	c.increaseTime = now
+	c.postponeStep(now)
+}
+
+func (c *sheddingController) lowerLevel(now time.Duration, decrement uint8) {
+	c.level -= decrement
+	c.isReturning = c.level > 0
+	c.postponeStep(now)
+}
+
+// getEvidenceStartTime omits the reports about an earlier load, unless the node's lateness is new and may yet prove conclusive.
+func (c *sheddingController) getEvidenceStartTime() time.Duration {
+	if c.isReturning {
+		return c.increaseTime + settlingPeriod
+	}
+	return 0
+}
+
+func (c *sheddingController) postponeStep(now time.Duration) {
+	c.stepTime = now + c.stepInterval
+}
+
+func (m *NodeMonitor) isShedding() bool {
+	return m.Status.IsUp && m.slowness.shedding.level > 0
+}
+
+// reviewShedding gives more primaries to a node that has kept up with its current ones.
+func (d *Detector) reviewShedding(monitor *NodeMonitor) {
+	switch c := &monitor.slowness.shedding; {
+	case c.level == 0:
+	case d.findLateLinks(monitor, keepUpRule).satisfiesRule(keepUpRule):
+		c.postponeStep(d.now)
+	case d.now >= c.stepTime:
+		c.lowerLevel(d.now, 1)
+	}
+}
