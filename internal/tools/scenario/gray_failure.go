@@ -19,6 +19,8 @@ const (
 	replicaGroup   = "faulty replica"
 	// recoveryDelay after the fault, latency should be back to normal.
 	recoveryDelay = 2 * time.Second
+	// settlingDelay also covers the 3 s that naming a stuttering node may take, and the removal of its copies.
+	settlingDelay = 4 * time.Second
 
 	slowDiskDelay = 100 * time.Millisecond
 	slowNodeDelay = 80 * time.Millisecond
@@ -169,6 +171,9 @@ func (f grayFault) executeScenario(ctx context.Context, s *Session) error {
 	s.RecordPhase("recovered", faultTime.Add(recoveryDelay), endTime)
 	for name, group := range map[string]string{"recovered_primary": primaryGroup, "recovered_replica": replicaGroup} {
 		s.recordP99Ratio(name, bench.SeriesGroupPrefix+group, faultTime, faultTime.Add(recoveryDelay), endTime)
+	}
+	if s.Options.Duration > settlingDelay {
+		s.recordP99Ratio("settled_writes", bench.SeriesWrites, faultTime, faultTime.Add(settlingDelay), endTime)
 	}
 	return nil
 }
