@@ -15,10 +15,11 @@ const (
 	// requests' target latency. Without that bound, jobs would take the bandwidth that the limit on requests in flight has just freed.
 	congestionMargin = 2 * time.Millisecond
 	targetDivisor    = 2
-	// A congested sample halves the limit. Any other raises it by rateIncrease, if jobs use half of it.
-	rateIncrease = 1.06
-	// The baseline follows about baselineSampleCount samples.
-	baselineSampleCount = 8
+	// A single congested sample may be a burst that jobs did not cause, so it lowers the limit less than those that
+	// follow it. Any other sample raises the limit, if jobs use half of it.
+	firstDecrease, laterDecrease, rateIncrease = 0.7, 0.5, 1.06
+	// The baseline rises over about risingSampleCount samples, and falls over fallingSampleCount, so it is near the latency's peaks.
+	risingSampleCount, fallingSampleCount = 2, 128
 	// The limit ends after idleTimeout without a sample, or after recoveryTimeout without congestion.
 	idleTimeout     = time.Second
 	recoveryTimeout = 10 * time.Second
@@ -80,21 +81,28 @@ func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Durati
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	usedRate, limit := rate.Limit(float64(p.size)/max(now.Sub(p.sampleTime), time.Millisecond).Seconds()), p.limiter.Limit()
+	previousTime := p.sampleTime
 	p.size, p.sampleTime = 0, now
 	if p.baseline == 0 {
 		p.baseline = latency
 	}
 	switch {
 	case latency > min(p.baseline*3/2+congestionMargin, targetLatency/targetDivisor):
+		factor := rate.Limit(firstDecrease)
+		if p.congestionTime.Equal(previousTime) {
+			factor = laterDecrease
+		}
 		p.congestionTime = now
-		p.setLimit(now, max(min(usedRate, limit)/2, minPacedRate))
+		p.setLimit(now, max(min(usedRate, limit)*factor, minPacedRate))
 	case now.Sub(p.congestionTime) >= recoveryTimeout:
 		p.setLimit(now, rate.Inf)
 	case usedRate >= limit/2:
 		p.setLimit(now, limit*rateIncrease)
 	}
-	// A latency that jobs may have raised never raises the baseline.
-	if latency < p.baseline || limit == minPacedRate || usedRate <= minPacedRate {
-		p.baseline += (latency - p.baseline) / baselineSampleCount
+	if latency < p.baseline {
+		p.baseline -= (p.baseline - latency) / fallingSampleCount
+	} else if limit == minPacedRate || usedRate <= minPacedRate { // Jobs have not raised this latency.
+		p.baseline += (latency - p.baseline) / risingSampleCount
 	}
+	p.baseline = min(p.baseline, targetLatency/targetDivisor)
 }

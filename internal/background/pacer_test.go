@@ -27,6 +27,8 @@ type modelDisk struct {
 	baseLatency       time.Duration
 	// noise is the standard deviation of baseLatency, as a fraction.
 	noise float64
+	// burstFraction of the samples have five times baseLatency.
+	burstFraction float64
 	// targetLatency replaces defaultTarget.
 	targetLatency time.Duration
 
@@ -42,6 +44,9 @@ func (d *modelDisk) runPacer(p *pacer, duration time.Duration) (meanRate, slowFr
 		jobRate := min(d.demand, float64(p.limiter.Limit()), d.spareRate+(maxQueuedSize-d.queuedSize)/sampleInterval.Seconds())
 		d.now, d.queuedSize = d.now.Add(sampleInterval), max(0, d.queuedSize+(jobRate-d.spareRate)*sampleInterval.Seconds())
 		latency := time.Duration(float64(d.baseLatency)*(1+d.noise*random.NormFloat64()) + d.queuedSize/bandwidth*float64(time.Second))
+		if random.Float64() < d.burstFraction {
+			latency += 4 * d.baseLatency
+		}
 		p.countBytes(d.now, int(jobRate*sampleInterval.Seconds()))
 		p.observeLatency(d.now, latency, cmp.Or(d.targetLatency, defaultTarget))
 		if meanRate += jobRate / sampleCount; latency > 2*d.baseLatency+4*time.Millisecond {
@@ -70,6 +75,17 @@ func TestLatencyThatJobsDoNotCauseLimitsThemOnlyBriefly(t *testing.T) {
 	disk.baseLatency = 12 * time.Millisecond
 	if meanRate, _ := disk.runPacer(p, time.Minute); meanRate < 0.8*disk.demand {
 		t.Errorf("meanRate=%.0f after the base latency rose, expected 80%% of %.0f", meanRate, disk.demand)
+	}
+}
+
+func TestBurstsThatJobsDoNotCauseLeaveThemTheirRate(t *testing.T) {
+	for _, burstFraction := range []float64{0.02, 0.1, 0.3} {
+		p, disk := newPacer(), &modelDisk{spareRate: 1000 * mebibyte, baseLatency: 3 * time.Millisecond, noise: 0.1, burstFraction: burstFraction, now: time.Now()}
+		disk.runPacer(p, 10*time.Second)
+		disk.demand = 100 * mebibyte
+		if meanRate, _ := disk.runPacer(p, 10*time.Minute); meanRate < 0.6*disk.demand {
+			t.Errorf("burstFraction=%g gave meanRate=%.0f, expected 60%% of %.0f", burstFraction, meanRate, disk.demand)
+		}
 	}
 }
 
