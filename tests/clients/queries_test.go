@@ -22,14 +22,16 @@ import (
 var (
 	// successfulExamplePattern captures the method, the path and the body of an example with status 200.
 	successfulExamplePattern = regexp.MustCompile("```http\n(\\S+) (\\S+)\n([^`]*?)\n200 ")
-	// newestFirst is the result of the page's examples in Go and JavaScript.
+	// newestFirst is the result of the page's examples in Go, JavaScript and Python.
 	newestFirst = []string{"sc77-0312", "sc52-0019", "sc31-0007", "sc12-0950"}
 )
 
 // queryExample is a search or a count of docs/queries.md. tests/compatibility compares its response with the page.
 type queryExample struct {
-	path, body string
-	response   []byte
+	index string
+	// method is "search" or "count".
+	method, body string
+	response     []byte
 }
 
 // startQueryCluster sends the examples of docs/queries.md without a client library, and returns the page.
@@ -39,12 +41,14 @@ func startQueryCluster(t *testing.T) (url, page string, examples []queryExample)
 	cluster.RequireNoError(err)
 	for _, match := range successfulExamplePattern.FindAllStringSubmatch(string(content), -1) {
 		response := cluster.RequireStatus(http.StatusOK, match[1], match[2], match[3])
-		if strings.HasSuffix(match[2], "/_search") || strings.HasSuffix(match[2], "/_count") {
-			examples = append(examples, queryExample{match[2], match[3], response})
+		if index, method, _ := strings.Cut(match[2][1:], "/_"); method == "search" || method == "count" {
+			examples = append(examples, queryExample{index, method, match[3], response})
 		}
 	}
-	if len(examples) == 0 {
-		t.Fatal("docs/queries.md has no search")
+	for _, index := range []string{"scans", "events"} {
+		if !slices.ContainsFunc(examples, func(example queryExample) bool { return example.index == index }) {
+			t.Fatalf("docs/queries.md has no search of the index %s", index)
+		}
 	}
 	return cluster.RequireClient().GetEndpoints()[0].URL.String(), string(content), examples
 }
@@ -72,10 +76,10 @@ func TestGoClientRunsTheDocumentedQueries(t *testing.T) {
 	ctx := t.Context()
 	for _, example := range examples {
 		var response any
-		if strings.HasSuffix(example.path, "/_count") {
-			response, err = client.Indices.Count(ctx, &opensearchapi.IndicesCountReq{Indices: []string{"scans"}, Body: strings.NewReader(example.body)})
+		if example.method == "count" {
+			response, err = client.Indices.Count(ctx, &opensearchapi.IndicesCountReq{Indices: []string{example.index}, Body: strings.NewReader(example.body)})
 		} else {
-			response, err = client.Search(ctx, &opensearchapi.SearchReq{Indices: []string{"scans"}, Body: strings.NewReader(example.body)})
+			response, err = client.Search(ctx, &opensearchapi.SearchReq{Indices: []string{example.index}, Body: strings.NewReader(example.body)})
 		}
 		if err != nil {
 			t.Fatalf("%s: %v", example.body, err)
@@ -104,11 +108,37 @@ func TestJavaScriptClientRunsTheDocumentedQueries(t *testing.T) {
 const client = new Client({ node: process.argv[1] });
 ` + getCodeBlock(page, "js") + `console.log(response.body.hits.hits.map((hit) => hit._id).join(" "));`
 	for _, example := range examples {
-		method := strings.TrimPrefix(example.path, "/scans/_")
-		script += `console.log(JSON.stringify((await client.` + method + `({ index: "scans", body: ` + example.body + ` })).body));`
+		script += `console.log(JSON.stringify((await client.` + example.method + `({ index: "` + example.index + `", body: ` + example.body + ` })).body));`
 	}
 	command := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script+"await client.close();", url)
-	command.Dir, command.Stderr = "javascript", t.Output()
+	command.Dir = "javascript"
+	assertScriptResults(t, command, examples)
+}
+
+func TestPythonClientRunsTheDocumentedQueries(t *testing.T) {
+	interpreter := os.Getenv("SYNCSET_TEST_PYTHON")
+	if interpreter == "" {
+		t.Skip("set SYNCSET_TEST_PYTHON to a Python interpreter that has opensearch-py to run this test")
+	}
+	url, page, examples := startQueryCluster(t)
+	var input bytes.Buffer
+	for _, example := range examples {
+		line, _ := json.Marshal(map[string]any{"method": example.method, "index": example.index, "body": json.RawMessage(example.body)})
+		input.Write(append(line, '\n'))
+	}
+	command := exec.CommandContext(t.Context(), interpreter, "python/queries.py", url)
+	command.Stdin = &input
+	assertScriptResults(t, command, examples)
+	source, _ := os.ReadFile("python/queries.py")
+	if block := getCodeBlock(page, "python"); block == "" || !strings.Contains(string(source), block) {
+		t.Errorf("the page's Python example is not the search of python/queries.py:\n%s", block)
+	}
+}
+
+// assertScriptResults runs command, which prints the ids of the page's client example and then one line for each of examples.
+func assertScriptResults(t *testing.T, command *exec.Cmd, examples []queryExample) {
+	t.Helper()
+	command.Stderr = t.Output()
 	output, err := command.Output()
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 	if err != nil || len(lines) != 1+len(examples) || lines[0] != strings.Join(newestFirst, " ") {
