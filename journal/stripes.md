@@ -59,6 +59,14 @@ The smaller pieces were mostly below the noise of whole runs. Figures marked "bu
 
 The batch sender of `79917b8` is not ported, and was not measured again. It saved up to 7% of the CPU time for 1 to 3 ms of median latency. Sending is now 0.10 to 0.19 s of the loop's 2 s, and the tasks divide that without a delay or a copy.
 
+## Result
+
+Against 0.4.0, single requests are 1.6 to 1.7 times as fast and batches 1.5 times, so both targets are missed. Saturated single requests cost 5 to 7% more CPU time than in 0.4.0.
+On six nodes at 16,800 requests/s the p99 fell from 0.56 to 0.49 times that of 0.4.0. But the p50 rose from 0.42 to 0.45 times, and the requests per CPU-second fell from 1.09 to 1.00 times.
+Those runs were shorter than the earlier ones and include all other changes since then. The cause was not isolated; forks at this load are the first suspect.
+
+One run each with TLS, two gateways and 4 cores per node was limited by the gateways and the generator: 118,000 requests/s against 121,000 for 0.4.0, on 1.8 instead of 1.3 cores per node, with a p99 of 47 instead of 57 ms.
+
 ## Roofline
 
 **Single requests.** With 1,000 connections the test measures latency: 7.3 ms, of which a sync takes 1.7 ms, and the generator is 70% busy. With the data on tmpfs it reached 164,000 requests/s.
@@ -78,5 +86,5 @@ Four times the connections gave 9% more. At 23,000 documents per CPU-second, 24 
 ## Checks
 
 The simulator gives each process 1 to 4 stripes, and rotates their order. It cannot find a data race, so the tests in `dataplane/stripe_test.go` give each task a goroutine.
-A build with the race detector and a threshold of 100 ns ran `syncset chaos` with 24 shards and a gateway, and six workloads of `syncset bench`, without a report.
+A build with the race detector and a threshold of 100 ns ran `syncset chaos` twice with 24 shards and a gateway, and six workloads of `syncset bench`, without a report.
 All mutations of the protocol are still caught. "Withdraw the requested addition of a slow copy" now needs seed 71,645 instead of 14,196.
