@@ -140,6 +140,13 @@ func (c *IndexResolver) FenceAliases(patterns []string, deadline time.Time) bool
 	return isFenced
 }
 
+// NewPendingFenceError replaces a refusal that an earlier, unacknowledged attempt of the same request may have caused. The
+// client would take that refusal for the end of the change.
+func NewPendingFenceError(refusal error) error {
+	return rest.NewError(http.StatusServiceUnavailable, "timeout_exception",
+		"an earlier change of these names is not enforced on every shard yet; repeat the request, which was not applied: %s", rest.ToError(refusal).Reason)
+}
+
 // CheckAliases is State.CheckAliases with OpenSearch's error types. It also checks the cluster version and the names.
 func CheckAliases(state *cluster.State, replacements ...*protocol.Index) error {
 	for _, index := range replacements {

@@ -28,7 +28,9 @@ func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (writeOperati
 			return writeOperation{}, newGroupRefusal(i, err)
 		}
 		if items[i].requiresAlias && !target.isAlias() {
-			h.catalog.TryRefreshState()
+			if err := h.catalog.ConfirmIndices(call.GetDeadline()); err != nil {
+				return writeOperation{}, err
+			}
 			if target = h.newTarget(call, target.name); !target.isAlias() {
 				return writeOperation{}, newGroupRefusal(i, newAliasRequiredError(target.name))
 			}

@@ -23,12 +23,12 @@ type target struct {
 	aliasVersion uint64
 	// hasRole is set if the client has the route's role on the index.
 	hasRole bool
-	// isUsed, createsIndex and lacksRouting are set if they hold for any authorized item.
-	isUsed, createsIndex, lacksRouting bool
+	// isUsed, createsIndex, lacksRouting and requiresAlias are set if they hold for any authorized item.
+	isUsed, createsIndex, lacksRouting, requiresAlias bool
 
 	index *protocol.Index
-	// err fails all items, and routingCheckError those without routing.
-	err, routingCheckError error
+	// err fails all items, and confirmationError those that index would refuse without asking a shard.
+	err, confirmationError error
 }
 
 // routeItems authorizes the unfinished items, finds their shards and fills b.pending.
@@ -80,6 +80,7 @@ func (h *handlers) collectTargets(call *rest.Call, b *batch, kind operation) {
 		item.target, target.isUsed = position, true
 		target.createsIndex = target.createsIndex || target.hasRole && kind.createsIndex(item)
 		target.lacksRouting = target.lacksRouting || item.routing == ""
+		target.requiresAlias = target.requiresAlias || item.requiresAlias
 	}
 }
 
@@ -176,12 +177,12 @@ func (h *handlers) resolveTargets(targets []target, deadline time.Time) (isAlias
 		if !target.isUsed || target.err != nil {
 			continue
 		}
-		if target.lacksRouting && target.index.GetSettings().GetIsRoutingRequired() {
-			// No shard will see such an item, so none would reveal that another index has taken the name.
+		if target.lacksRouting && target.index.GetSettings().GetIsRoutingRequired() || target.requiresAlias && !target.isAlias() && target.index != nil {
+			// No shard will see such an item, so none would reveal that another index or an alias has taken the name.
 			if confirmIndices == nil {
 				confirmIndices = sync.OnceValue(func() error { return h.catalog.ConfirmIndices(deadline) })
 			}
-			target.routingCheckError = confirmIndices()
+			target.confirmationError = confirmIndices()
 			target.index = h.catalog.GetOpenIndex(target.indexName)
 		}
 		if target.isAlias() && (target.index == nil || target.index.IsAliasOutdated(target.aliasVersion)) {
@@ -204,11 +205,11 @@ func newAliasRequiredError(name string) *rest.Error {
 func (t *target) checkItem(item *item) error {
 	switch {
 	case item.requiresAlias && !t.isAlias() && (t.err == nil || rest.ToError(t.err).Status == http.StatusNotFound):
-		return newAliasRequiredError(t.name)
+		return cmp.Or(t.confirmationError, error(newAliasRequiredError(t.name)))
 	case t.err != nil || item.routing != "" || !t.index.Settings.IsRoutingRequired:
 		return t.err
-	case t.routingCheckError != nil:
-		return t.routingCheckError
+	case t.confirmationError != nil:
+		return t.confirmationError
 	}
 	return rest.NewError(http.StatusBadRequest, "routing_missing_exception", "routing is required for [%s]/[%s]", t.index.Name, item.id).
 		AddDetail("index", t.index.Name).AddDetail("index_uuid", "_na_")

@@ -118,29 +118,36 @@ func (h *handlers) handleDeleteAlias(call *rest.Call) error {
 // applyAliasActions commits all actions or none. It fences their names even if they change nothing, because the
 // request may repeat one that has timed out.
 func (h *handlers) applyAliasActions(call *rest.Call, actions ...*aliasAction) error {
-	var names []string
+	var names, removedTerms []string
 	for _, action := range actions {
 		if err := action.validate(); err != nil {
 			return err
 		}
-		names = append(names, action.aliases...)
+		if names = append(names, action.aliases...); action.kind == actionRemoveIndex {
+			removedTerms = append(removedTerms, rest.SplitList(strings.Join(action.indexTerms, ","))...)
+		}
 	}
 	if err := rest.AuthorizeAnyIndex(call); err != nil {
 		return err
 	}
-	var plan *aliasPlan
+	waitForFences := func(indexTerms []string) bool {
+		return h.catalog.FenceAliases(slices.Concat(names, indexTerms), call.GetDeadline()) && h.catalog.WaitForWitnesses(call.GetDeadline())
+	}
+	plan := &aliasPlan{}
 	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		plan = &aliasPlan{call: call, state: state, aliases: map[string][]*protocol.Alias{}}
 		change, err := plan.buildChange(actions)
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}, err
 	})
-	if err != nil {
+	if err != nil && plan.mayRepeatChange && !waitForFences(removedTerms) {
+		return catalog.NewPendingFenceError(err)
+	} else if err != nil {
 		return err
 	}
 	if call.DescribeChange("aliases", strings.Join(names, ",")); len(plan.deletedNames) > 0 {
 		call.DescribeChange("deleted_indices", strings.Join(plan.deletedNames, ","))
 	}
-	isAcknowledged := h.catalog.FenceAliases(append(names, plan.deletedNames...), call.GetDeadline()) && h.catalog.WaitForWitnesses(call.GetDeadline())
+	isAcknowledged := waitForFences(plan.deletedNames)
 	if isAcknowledged && !plan.hasEffect && len(plan.missingAliases) > 0 {
 		return newAliasesMissingError(plan.missingAliases)
 	}
@@ -165,6 +172,8 @@ type aliasPlan struct {
 	hasEffect      bool
 	// requiredAliases are from a removal with must_exist that matched nothing in one of its indices.
 	requiredAliases []string
+	// mayRepeatChange is set if the plan has failed because something that an action removes is already gone.
+	mayRepeatChange bool
 	// pairCount bounds the memory of the additions.
 	pairCount int
 }
@@ -178,7 +187,7 @@ func (p *aliasPlan) buildChange(actions []*aliasAction) (*protocol.AliasChange, 
 			return nil, err
 		}
 	}
-	if p.requiredAliases != nil {
+	if p.mayRepeatChange = p.requiredAliases != nil; p.mayRepeatChange {
 		return nil, newAliasesMissingError(p.requiredAliases)
 	}
 	change := &protocol.AliasChange{BaseStateVersion: p.state.Version}
@@ -200,7 +209,9 @@ func (p *aliasPlan) applyAction(action *aliasAction) error {
 	expression := strings.Join(action.indexTerms, ",")
 	indices, err := catalog.ExpandConcreteIndices(p.call, p.state, expression)
 	if indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return index.Deletion != nil }); err != nil || len(indices) == 0 {
-		return cmp.Or(err, error(catalog.NewIndexNotFoundError(expression, "")))
+		err = cmp.Or(err, error(catalog.NewIndexNotFoundError(expression, "")))
+		p.mayRepeatChange = action.kind != actionAdd && rest.ToError(err).Status != http.StatusForbidden
+		return err
 	}
 	hasMatch := action.kind != actionRemove
 	for _, index := range indices {
