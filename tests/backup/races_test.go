@@ -99,8 +99,11 @@ func TestRepeatedRestoreCreatesTheRemainingIndices(t *testing.T) {
 		s.requireStatus(200, fmt.Sprint("PUT /depot-", i), `{"settings": {"number_of_shards": 1, "number_of_replicas": 0}, "mappings": {"_meta": {"text": "`+strings.Repeat("x", 300<<10)+`"}}}`)
 		s.writeDocuments(fmt.Sprint("depot-", i), "first", 1)
 	}
+	// After the interruption, restored-1 is the only index of this alias, and so its write index.
+	s.requireStatus(200, "PUT /depot-1,depot-2/_alias/depots", "")
 	s.requireStatus(200, "PUT /_snapshot/backups", formatBucket("nightly", ""))
 	id := s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "").Get("snapshot.uuid").Str
+	s.requireStatus(200, "DELETE /depot-*/_alias/depots", "")
 	// A new policy makes the restore list its snapshot again before the first batch.
 	hooks.Store("/"+id+"/metadata", func() {
 		other.requireStatus(201, "POST "+policyPath, strings.Replace(formatPolicy("1h", `{"max_count": 1}`), "* * * * * *", "0 0 29 2 *", 1))
@@ -112,5 +115,6 @@ func TestRepeatedRestoreCreatesTheRemainingIndices(t *testing.T) {
 	s.requireStatus(400, restore, strings.Replace(body, "{", `{"ignore_unavailable": true, `, 1), "[restored-0] is in use")
 	other.requireStatus(200, restore, body, `"indices":["restored-0","restored-1","restored-2"]`)
 	s.requireStatus(200, "GET /restored-*/_count", "", `"count":3,`)
+	s.requireStatus(200, "GET /depots/_count", "", `"count":2,`)
 	s.requireStatus(400, restore, body, "[restored-0] is in use")
 }
