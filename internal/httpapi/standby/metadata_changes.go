@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -71,34 +72,42 @@ func mergeSettings(state *cluster.State, index *protocol.Index, source *protocol
 
 func isSameAlias(a, b *protocol.Alias) bool { return proto.Equal(a, b) }
 
-// selectAliases returns the aliases that index gets. If offered conflicts with another index, such as the standby from which the
-// source has moved an alias, it only loses some, and the error says why.
-func selectAliases(state *cluster.State, index *protocol.Index, offered []*protocol.Alias) ([]*protocol.Alias, error) {
+// selectAliases returns the aliases that index gets. An offered one that conflicts with another index, such as the standby
+// from which the source has moved it, stays as index has it, and the error names the first conflict.
+func selectAliases(state *cluster.State, index *protocol.Index, offered []*protocol.Alias) (_ []*protocol.Alias, conflict error) {
 	if slices.EqualFunc(offered, index.Aliases, isSameAlias) {
 		return offered, nil
 	}
-	next := proto.CloneOf(index)
-	next.Aliases = offered
-	err := catalog.CheckAliases(state, next)
-	for alias, indices := range state.GroupIndicesByAlias() {
-		if err != nil || next.FindAlias(alias) == nil || index.FindAlias(alias) != nil {
-			continue
+	next, aliasIndices := proto.CloneOf(index), state.GroupIndicesByAlias()
+	next.Aliases = nil
+	for _, alias := range offered {
+		if err := findAliasConflict(state, index, alias, aliasIndices[alias.GetName()]); err != nil {
+			conflict, alias = cmp.Or(conflict, err), index.FindAlias(alias.GetName())
 		}
-		if i := slices.IndexFunc(indices, func(other *protocol.Index) bool { return !cluster.IsStandby(other) && !cluster.WasPromoted(other) }); i >= 0 {
-			err = fmt.Errorf("alias [%s] belongs to this cluster's own index [%s]", alias, indices[i].Name)
-		}
-	}
-	if err == nil {
-		return offered, nil
-	}
-	// A write index must give up that role even so, or two standbys that exchange it would wait for each other.
-	var kept []*protocol.Alias
-	for _, alias := range index.Aliases {
-		if replacement := next.FindAlias(alias.Name); replacement.GetIsWriteIndex() {
-			kept = append(kept, alias)
-		} else if replacement != nil {
-			kept = append(kept, replacement)
+		if alias != nil {
+			next.Aliases = append(next.Aliases, alias)
 		}
 	}
-	return kept, err
+	if err := catalog.CheckAliases(state, next); err != nil { // The index still loses the aliases that the source has removed.
+		return slices.DeleteFunc(next.Aliases, func(alias *protocol.Alias) bool { return index.FindAlias(alias.Name) == nil }), err
+	}
+	return next.Aliases, conflict
+}
+
+// findAliasConflict returns why index cannot have alias, whose current indices are aliasIndices, or nil.
+func findAliasConflict(state *cluster.State, index *protocol.Index, alias *protocol.Alias, aliasIndices []*protocol.Index) error {
+	name := alias.GetName()
+	if state.GetOpenIndex(name) != nil {
+		return fmt.Errorf("alias [%s] has the name of an index of this cluster", name)
+	}
+	for _, other := range aliasIndices {
+		switch {
+		case other.Uuid == index.Uuid:
+		case index.FindAlias(name) == nil && !cluster.IsStandby(other) && !cluster.WasPromoted(other):
+			return fmt.Errorf("alias [%s] belongs to this cluster's own index [%s]", name, other.Name)
+		case alias.GetIsWriteIndex() && other.FindAlias(name).GetIsWriteIndex():
+			return fmt.Errorf("alias [%s] still has the write index [%s]", name, other.Name)
+		}
+	}
+	return nil
 }
