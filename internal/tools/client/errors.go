@@ -18,10 +18,15 @@ type StatusError struct {
 	// Type and Reason come from the body's error object. Without one, Reason is the body's prefix.
 	Type   string
 	Reason string
+	// RootCause has the type and reason of the first root_cause, if that reason is another one.
+	RootCause string
 }
 
 func (e *StatusError) Error() string {
 	text := fmt.Sprintf("status %d %s: %q", e.StatusCode, e.Type, e.Reason)
+	if e.RootCause != "" {
+		text += ", caused by " + e.RootCause
+	}
 	if e.StatusCode == http.StatusUnauthorized {
 		text += "; check --user and --password"
 	}
@@ -36,6 +41,9 @@ func (r *Response) CheckStatus() error {
 	const maxReasonSize = 500
 	details := gjson.GetBytes(r.Body, "error")
 	statusError := &StatusError{StatusCode: r.StatusCode, Type: details.Get("type").Str, Reason: details.Get("reason").Str}
+	if cause := details.Get("root_cause.0"); cause.Exists() && cause.Get("reason").Str != statusError.Reason {
+		statusError.RootCause = fmt.Sprintf("%.100s: %.*q", cause.Get("type").Str, maxReasonSize, cause.Get("reason").Str)
+	}
 	if statusError.Reason == "" {
 		statusError.Reason = string(r.Body[:min(len(r.Body), maxReasonSize)])
 	}

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -40,10 +42,12 @@ type exportIdentity struct {
 type exportCursor struct {
 	Export exportIdentity `json:"export"`
 	// Positions has the next _seq_no by "index uuid/shard number", for the first OutputSize bytes of the partial file.
-	Positions     map[string]int64 `json:"positions"`
-	OutputSize    int64            `json:"output_size"`
-	DocumentCount int              `json:"document_count"`
-	IsComplete    bool             `json:"is_complete"`
+	Positions  map[string]int64 `json:"positions"`
+	OutputSize int64            `json:"output_size"`
+	// OutputChecksum is the CRC-32 of those bytes.
+	OutputChecksum uint32 `json:"output_checksum"`
+	DocumentCount  int    `json:"document_count"`
+	IsComplete     bool   `json:"is_complete"`
 }
 
 // resumableExport appends to a partial file, which becomes the output once it is complete.
@@ -51,29 +55,32 @@ type resumableExport struct {
 	cursorPath string
 	cursor     exportCursor
 	file       *os.File
-	buffer     *bufio.Writer
+	// checksum covers the file's content.
+	checksum hash.Hash32
+	buffer   *bufio.Writer
 	// compressor is nil for plain output. Each checkpoint ends a gzip member, so the file can be cut there.
 	compressor     *gzip.Writer
 	checkpointTime time.Time
 }
 
 // ExportResumable is ExportFile for OpenSearch, and continues an interrupted run from cursorPath. The count includes
-// the earlier runs. After a complete run it exports nothing.
+// the earlier runs. After a complete run it only verifies the output.
 func ExportResumable(ctx context.Context, options Options, outputPath, cursorPath string) (documentCount int, err error) {
 	if err := validateQuery(options.Query); err != nil {
 		return 0, err
 	}
-	if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() || descriptorPattern.MatchString(outputPath) || filepath.Clean(outputPath) == filepath.Clean(cursorPath) {
-		return 0, fmt.Errorf("--output is %s, expected a regular file other than --cursor-file", outputPath)
-	}
 	partialPath := outputPath + ".partial"
+	if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() || descriptorPattern.MatchString(outputPath) ||
+		isSamePath(cursorPath, outputPath) || isSamePath(cursorPath, partialPath) {
+		return 0, fmt.Errorf("--output is %s, expected a regular file other than --cursor-file, with or without .partial", outputPath)
+	}
 	lock := flock.New(partialPath)
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return 0, errors.Join(fmt.Errorf("cannot lock %s; another export may be writing it", partialPath), err)
 	}
 	defer lock.Close()
 	defer removeIfEmpty(partialPath)
-	x := &resumableExport{cursorPath: cursorPath}
+	x := &resumableExport{cursorPath: cursorPath, checksum: crc32.NewIEEE()}
 	if err := x.loadCursor(exportIdentity{options.Index, options.Slice.String(), options.Query, filepath.Base(outputPath)}); err != nil {
 		return 0, err
 	}
@@ -81,17 +88,17 @@ func ExportResumable(ctx context.Context, options Options, outputPath, cursorPat
 		return 0, err
 	}
 	defer x.file.Close()
-	switch _, size := getRegularFile(x.file); {
-	case x.cursor.IsComplete && size == 0 && x.cursor.OutputSize > 0:
-		return x.cursor.DocumentCount, nil // An earlier run has renamed the file.
-	case size < x.cursor.OutputSize:
-		return 0, fmt.Errorf("%s has %d bytes, expected at least %d; delete --cursor-file %s to export the slice again", partialPath, size, x.cursor.OutputSize, cursorPath)
+	if _, size := getRegularFile(x.file); x.cursor.IsComplete && size == 0 && x.cursor.OutputSize > 0 {
+		return x.cursor.DocumentCount, x.verifyOutput(outputPath) // An earlier run has renamed the file.
+	}
+	if err := x.verifyOutput(partialPath); err != nil {
+		return 0, err
 	}
 	if err := errors.Join(x.file.Truncate(x.cursor.OutputSize), datadir.Sync(filepath.Dir(partialPath))); err != nil {
 		return 0, err
 	}
 	if !x.cursor.IsComplete {
-		if x.buffer = bufio.NewWriter(x.file); strings.HasSuffix(outputPath, ".gz") {
+		if x.buffer = bufio.NewWriter(io.MultiWriter(x.file, x.checksum)); strings.HasSuffix(outputPath, ".gz") {
 			x.compressor, _ = gzip.NewWriterLevel(x.buffer, gzip.BestSpeed)
 		}
 		if err := x.exportShards(ctx, options); err != nil {
@@ -102,6 +109,31 @@ func ExportResumable(ctx context.Context, options Options, outputPath, cursorPat
 		return 0, err
 	}
 	return x.cursor.DocumentCount, datadir.Sync(filepath.Dir(outputPath))
+}
+
+// isSamePath also compares files that do not exist yet.
+func isSamePath(left, right string) bool {
+	leftDirectory, leftError := os.Stat(filepath.Dir(left))
+	rightDirectory, rightError := os.Stat(filepath.Dir(right))
+	return leftError == nil && rightError == nil && os.SameFile(leftDirectory, rightDirectory) && filepath.Base(left) == filepath.Base(right)
+}
+
+// verifyOutput requires that path starts with the bytes that the cursor covers, and adds them to x.checksum.
+func (x *resumableExport) verifyOutput(path string) error {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		var size int64
+		if size, err = io.CopyN(x.checksum, file, x.cursor.OutputSize); errors.Is(err, io.EOF) {
+			err = fmt.Errorf("%s has %d bytes, expected at least %d", path, size, x.cursor.OutputSize)
+		} else if err == nil && x.checksum.Sum32() != x.cursor.OutputChecksum {
+			err = fmt.Errorf("%s differs from what this export has written, perhaps because another export has the same --output", path)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w; delete --cursor-file %s to export the slice again", err, x.cursorPath)
+	}
+	return nil
 }
 
 func removeIfEmpty(path string) {
@@ -191,6 +223,6 @@ func (x *resumableExport) saveCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	x.cursor.OutputSize, x.checkpointTime = info.Size(), time.Now()
+	x.cursor.OutputSize, x.cursor.OutputChecksum, x.checkpointTime = info.Size(), x.checksum.Sum32(), time.Now()
 	return writeOutputFile(x.cursorPath, func(file *os.File) error { return json.NewEncoder(file).Encode(x.cursor) })
 }
