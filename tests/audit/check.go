@@ -10,6 +10,7 @@ import (
 // checkRecord checks operations against every promise.
 func checkRecord(operations []*operation) *report {
 	r := &report{caseCounts: map[string]int{}, violations: map[string][]string{}}
+	operations = r.checkAliases(operations)
 	writesByValue := map[int64]*operation{}
 	for _, o := range operations {
 		if o.isWrite() {

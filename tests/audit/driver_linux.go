@@ -172,6 +172,7 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"backup", d.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
 		{"recover-cluster-during-creation", d.runClusterRecoveryDuringCreation},
 		{"schedule", d.runScheduledBackup}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
+		{"aliases", d.runAliasChanges},
 	}
 	if d.usePartitions {
 		all = append(all, scenario{"bad-links", d.runBadLinks})

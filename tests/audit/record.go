@@ -51,6 +51,17 @@ const (
 	unknownErrorType     = "write_outcome_unknown_exception"
 )
 
+// Kinds of operation that have an Alias. Index is the one that the response names, or else the one of the request.
+const (
+	kindAliasSwap    = "alias_swap" // moves the alias to Index, which sorts after its earlier indices
+	kindWriteBlock   = "write_block"
+	kindAliasWrite   = "alias_write"
+	kindIndexWrite   = "index_write" // names the index
+	kindAliasGet     = "alias_get"
+	kindAliasSearch  = "alias_search"
+	kindAliasListing = "alias_listing" // the ids of all documents of an index
+)
+
 // Other requests that perform a get or a history.
 const (
 	viaSearch     = "search"      // an ids query over all shards
@@ -142,6 +153,9 @@ type operation struct {
 	RefusalStatus int `json:"refusal_status,omitempty"`
 	// IsInvalid gives the document a duplicate member name.
 	IsInvalid bool `json:"is_invalid,omitempty"`
+	// Alias is set on the operations of an aliasLoad. IsFenced marks a change whose response says that every shard enforces it.
+	Alias    string `json:"alias,omitempty"`
+	IsFenced bool   `json:"is_fenced,omitempty"`
 	// FaultyNodes are the nodes that need not answer in an interval.
 	FaultyNodes []int `json:"faulty_nodes,omitempty"`
 

@@ -42,6 +42,9 @@ const (
 	checkFeedStart      = "start=now skips the stored documents"
 	checkFeedCauses     = "a 410 has its true cause"
 	checkErasure        = "no file has a deleted document after _forcemerge"
+	checkAliasTarget    = "a request through an alias reaches its current index"
+	checkFinalContent   = "a swapped or blocked index gains no document"
+	checkAliasWrites    = "a write beside swaps and blocks is stored as reported"
 )
 
 const printedViolationLimit = 5
@@ -85,6 +88,8 @@ func summarizeRecord(operations []*operation) string {
 			faults[o.ID]++
 		case o.Kind == kindExport && o.Via != "":
 			outcomes["indices_read_by_"+o.Via]++
+		case o.Kind == kindAliasSwap || o.Kind == kindWriteBlock:
+			outcomes[fmt.Sprint(o.Kind, "_", o.Status, "_fenced_", o.IsFenced)]++
 		case o.Kind == kindRestoreRead:
 			outcomes[fmt.Sprint("restore_reads_", o.Status)]++
 		case o.RefusalStatus != 0 && o.Status == o.RefusalStatus:

@@ -31,6 +31,7 @@ func TestShortRunKeepsPromises(t *testing.T) {
 		"faults":   {"--duration", "12s", "--operations", "6000", "--scenarios", "overlapping,drain,old-disk,empty-disk"},
 		"backup":   {"--duration", "6s", "--operations", "3000", "--scenarios", "backup"},
 		"recovery": {"--duration", "6s", "--operations", "3000", "--scenarios", "recover-cluster"},
+		"aliases":  {"--duration", "4s", "--operations", "2000", "--scenarios", "aliases"},
 		"erasure":  {"--duration", "4s", "--operations", "2000", "--scenarios", "forcemerge"},
 		"majority": {"--duration", "8s", "--operations", "3000", "--scenarios", "majority-loss,drain-majority-loss", "--untimed"},
 	} {
