@@ -40,15 +40,14 @@ type stepRunner struct {
 	stash    map[string]gjson.Result
 }
 
-// aliasReasonPattern matches a step that compares the wording of an error about an alias, which is syncset's own.
-var aliasReasonPattern = regexp.MustCompile(`^\{"match":\{"[^"]*\.reason":"[^"]*lias[^"]*"\}\}$`)
+// aliasReasonPattern matches a step that compares the wording of an error about an alias. The wording is syncset's own,
+// so the step requires only that the reason mentions an alias.
+var aliasReasonPattern = regexp.MustCompile(`^(\{"match":\{"[^"]*\.reason":)"[^"]*lias[^"]*"\}\}$`)
 
 func (r *stepRunner) runSteps(steps []gjson.Result) error {
 	for _, step := range steps {
-		if aliasReasonPattern.MatchString(step.Raw) {
-			continue
-		}
-		for kind, arguments := range gjson.Parse(r.expandStash(step.Raw)).ForEach {
+		text := aliasReasonPattern.ReplaceAllString(step.Raw, `$1"/alias/"}}`)
+		for kind, arguments := range gjson.Parse(r.expandStash(text)).ForEach {
 			if err := r.runStep(kind.Str, arguments); err != nil {
 				return fmt.Errorf("step %s: %w; response: %.600s", step.Raw, err, r.response.Raw)
 			}

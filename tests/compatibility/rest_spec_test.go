@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/tidwall/gjson"
 	"go.yaml.in/yaml/v3"
@@ -34,16 +35,17 @@ type specCase struct {
 	steps []gjson.Result
 }
 
+// additionalAPIs describes the requests that the alias cases make, in case the suite has only the document APIs.
+var additionalAPIs = fstest.MapFS{
+	"api/indices.get.json":       {Data: []byte(`{"indices.get":{"url":{"paths":[{"path":"/{index}","methods":["GET"]}]}}}`)},
+	"api/indices.put_alias.json": {Data: []byte(`{"indices.put_alias":{"url":{"paths":[{"path":"/{index}/_alias/{name}","methods":["PUT"]}]}}}`)},
+}
+
 // TestRESTSpec runs every case under $SYNCSET_REST_SPEC_DIR/test. A case that fails is skipped only
-// if it uses one of the excludedFeatures, or an API that the suite does not describe.
+// if it uses one of the excludedFeatures.
 func TestRESTSpec(t *testing.T) {
 	suite := openSuite(t, "SYNCSET_REST_SPEC_DIR")
-	runSuite(t, []fs.FS{suite}, func(testCase *specCase, err error) string {
-		if errors.Is(err, fs.ErrNotExist) {
-			return "the suite lacks the description of an API"
-		}
-		return testCase.findExcludedFeature()
-	})
+	runSuite(t, []fs.FS{suite, additionalAPIs}, func(testCase *specCase, _ error) string { return testCase.findExcludedFeature() })
 }
 
 // TestSnapshotRESTSpec runs the cases under $SYNCSET_SNAPSHOT_SPEC_DIR/test, which also use the other suite's APIs.
