@@ -49,7 +49,10 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 	existing := state.Users[name]
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
 	if state.HasVersion(cluster.VersionStandby) {
-		user.ChangeVersion = state.Version + 1
+		user.ChangeVersion, user.CreationVersion = state.Version+1, existing.GetCreationVersion()
+		if existing == nil {
+			user.CreationVersion = user.ChangeVersion
+		}
 	}
 	var grantsErr, passwordErr error
 	if u.Grants != nil || existing == nil {

@@ -19,6 +19,8 @@ import (
 	"syncset/tests/testcluster"
 )
 
+const namesQuery, usersPath = `#(name!%"depot*")#.name`, "/_syncset/users"
+
 // secureSite is a cluster of one node, and its administrator's login.
 type secureSite struct {
 	*testcluster.Cluster
@@ -50,21 +52,92 @@ func (s secureSite) requireWriteStatus(t *testing.T, name, password string, expe
 	}
 }
 
+func requireCommand(t *testing.T, arguments ...string) {
+	t.Helper()
+	_, err := testcluster.RunCommand(t, arguments...)
+	testutil.RequireNoError(t, err)
+}
+
+func (s secureSite) promoteIndex(t *testing.T, name string) {
+	t.Helper()
+	requireCommand(t, append([]string{"promote-standby", "--index", name, "--url", joinURLs(s.Cluster)}, listLoginFlags("--", s.login)...)...)
+}
+
+func startReplicator(t *testing.T, from, to secureSite, flags ...string) *devcluster.Process {
+	command := append([]string{testcluster.GetExecutable(t)}, listReplicateArguments(from, to, flags...)...)
+	replicator := devcluster.NewProcess(devcluster.Spec{Name: "replicator"}, command, filepath.Join(t.TempDir(), "log"))
+	testutil.RequireNoError(t, replicator.Start())
+	t.Cleanup(replicator.Kill)
+	return replicator
+}
+
+// startSitesWithUsers returns a caught-up standby of index "scans", whose replicator has ended.
+func startSitesWithUsers(t *testing.T, names ...string) (east, west secureSite) {
+	east, west = startSmallSecureSite(t), startSmallSecureSite(t)
+	east.RequireIndex("scans", 1, 0)
+	for _, name := range names {
+		east.putUser(name, "first-password", "write:scans")
+	}
+	defer startReplicator(t, east, west).Kill()
+	waitForValue(t, west.Cluster, usersPath, "#", fmt.Sprint(1+len(names)))
+	waitUntilCaughtUp(t, west.Cluster)
+	return east, west
+}
+
+func recoverTail(t *testing.T, from, to secureSite) {
+	t.Helper()
+	requireCommand(t, listReplicateArguments(from, to, "--recover-tail", "--conflict-file", filepath.Join(t.TempDir(), "conflicts.jsonl"))...)
+}
+
+func TestTailIncludesTheUnsentChangesOfUsers(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithUsers(t, "both", "deleted-later", "rotated", "stolen")
+	east.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/stolen", "")
+	for _, name := range []string{"both", "deleted-later", "new", "new-and-deleted", "rotated"} {
+		east.putUser(name, "second-password", "write:scans")
+	}
+	west.promoteIndex(t, "scans")
+	west.putUser("both", "third-password", "write:scans")
+	west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/deleted-later", "")
+	recoverTail(t, east, west)
+	west.requireWriteStatus(t, "stolen", "first-password", http.StatusUnauthorized)
+	west.requireWriteStatus(t, "rotated", "first-password", http.StatusUnauthorized)
+	west.requireWriteStatus(t, "deleted-later", "second-password", http.StatusUnauthorized)
+	west.requireWriteStatus(t, "both", "third-password", http.StatusCreated)
+	west.requireWriteStatus(t, "new", "second-password", http.StatusCreated)
+	west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/new-and-deleted", "")
+
+	east.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+	startReplicator(t, west, east)
+	waitUntilCaughtUp(t, east.Cluster)
+	waitForValue(t, east.Cluster, usersPath, namesQuery, `["admin","both","new","rotated"]`)
+}
+
+// Neither change makes the replicator of "scans" store a user.
+func TestFailbackRevokesUsersThatWereRepeatedOrCopiedWithAnotherIndex(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithUsers(t, "repeated")
+	east.RequireIndex("states", 1, 0)
+	east.putUser("later", "first-password", "write:scans")
+	replicator := startReplicator(t, east, west, "--index=states")
+	waitForValue(t, west.Cluster, usersPath, "#", "3")
+	east.RequireStatus(http.StatusOK, http.MethodPut, usersPath+"/repeated", `{"grants":["write:scans"]}`)
+	east.RequireStatus(http.StatusOK, http.MethodPut, "/states/_settings", `{"retention":"90d"}`)
+	waitForValue(t, west.Cluster, "/states", "states.settings.index.retention", "90d")
+	replicator.Kill()
+	west.RequireStatus(http.StatusOK, http.MethodDelete, "/states", "")
+	west.promoteIndex(t, "scans")
+	for _, name := range []string{"later", "repeated"} {
+		west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/"+name, "")
+	}
+	east.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+	startReplicator(t, west, east)
+	waitForValue(t, east.Cluster, usersPath, namesQuery, `["admin"]`)
+}
+
 func TestUsersAndSettingsFollowAFailoverAndAFailback(t *testing.T) {
 	t.Parallel()
 	east, west := startSmallSecureSite(t), startSmallSecureSite(t)
-	runCommand := func(arguments ...string) {
-		t.Helper()
-		_, err := testcluster.RunCommand(t, arguments...)
-		testutil.RequireNoError(t, err)
-	}
-	startReplicator := func(from, to secureSite) {
-		command := append([]string{testcluster.GetExecutable(t)}, listReplicateArguments(from, to)...)
-		replicator := devcluster.NewProcess(devcluster.Spec{Name: "replicator"}, command, filepath.Join(t.TempDir(), "log"))
-		testutil.RequireNoError(t, replicator.Start())
-		t.Cleanup(replicator.Kill)
-	}
-	const namesQuery, usersPath = `#(name!%"depot*")#.name`, "/_syncset/users"
 	east.RequireIndex("scans", 2, 0)
 	for _, name := range []string{"demoted", "rotated", "stolen", "stolen-later"} {
 		east.putUser(name, "first-password", "write:scans")
@@ -80,7 +153,7 @@ func TestUsersAndSettingsFollowAFailoverAndAFailback(t *testing.T) {
 		}
 		east.RequireStatus(http.StatusOK, http.MethodPut, usersPath, encodeJSON(batch))
 	}
-	startReplicator(east, west)
+	startReplicator(t, east, west)
 	waitForValue(t, west.Cluster, usersPath, "#", fmt.Sprint(depotCount+6))
 	west.RequireStatus(http.StatusBadRequest, http.MethodDelete, usersPath+"/stolen", "")
 
@@ -93,7 +166,7 @@ func TestUsersAndSettingsFollowAFailoverAndAFailback(t *testing.T) {
 	waitForValue(t, west.Cluster, usersPath, namesQuery, `["admin","demoted","local","rotated","stolen-later"]`)
 	waitForValue(t, west.Cluster, "/scans", "scans.[settings.index.retention,settings.index.deletion_protection,mappings.properties.depot.type,aliases]", `["90d","true","keyword",{"tracking":{}}]`)
 	waitUntilCaughtUp(t, west.Cluster)
-	runCommand(append([]string{"promote-standby", "--index=scans", "--url", joinURLs(west.Cluster)}, listLoginFlags("--", west.login)...)...)
+	west.promoteIndex(t, "scans")
 	west.requireWriteStatus(t, "stolen", "first-password", http.StatusUnauthorized)
 	west.requireWriteStatus(t, "demoted", "first-password", http.StatusForbidden)
 	west.requireWriteStatus(t, "rotated", "first-password", http.StatusUnauthorized)
@@ -103,10 +176,10 @@ func TestUsersAndSettingsFollowAFailoverAndAFailback(t *testing.T) {
 
 	west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/stolen-later", "")
 	east.putUser("only-east", "first-password", "read:*")
-	runCommand(listReplicateArguments(east, west, "--recover-tail", "--conflict-file", filepath.Join(t.TempDir(), "conflicts.jsonl"))...)
+	recoverTail(t, east, west)
 	east.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"deletion_protection":false}`)
 	east.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
-	startReplicator(west, east)
+	startReplicator(t, west, east)
 	waitForValue(t, east.Cluster, usersPath, namesQuery, `["admin","demoted","local","only-east","rotated"]`)
 }
 

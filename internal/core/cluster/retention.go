@@ -29,10 +29,13 @@ const (
 // GetMaxExpiredStamp returns the highest stamp with which documents of index have expired. From VersionExpiryWatermark on,
 // no later state returns a lower one. index may be nil.
 func (s *State) GetMaxExpiredStamp(index *protocol.Index) int64 {
-	retention, dueCount := index.GetRetention(), 0
-	if retention > 0 {
-		dueCount = sort.Search(int(s.RetentionClock-minStamp), func(offset int) bool {
-			return s.RetentionClock-GetAgeStart(index, minStamp+int64(offset)) < retention+retention/driftDivisor
+	retention, clock, dueCount := index.GetRetention(), s.RetentionClock, 0
+	if IsStandby(index) { // Its source may have raised the retention since then.
+		clock = min(clock, time.Duration(index.StandbyMetadata.GetRetentionClockNs()))
+	}
+	if retention > 0 && (clock > 0 || !IsStandby(index)) {
+		dueCount = sort.Search(int(clock-minStamp), func(offset int) bool {
+			return clock-GetAgeStart(index, minStamp+int64(offset)) < retention+retention/driftDivisor
 		})
 	}
 	return max(minStamp+int64(dueCount)-1, GetExpiryWatermark(index))
@@ -71,7 +74,9 @@ func WasDueBeforeExtension(index *protocol.Index, shardID protocol.ShardID, minT
 
 // recordRetentionExtension precedes the change of the settings and the age pause of index, which must not be published yet.
 func (e *editor) recordRetentionExtension(index *protocol.Index, settings *protocol.IndexSettings) {
-	if !HasShorterRetention(index, &protocol.Index{Settings: settings}) || e.isReplayBefore(Version4) {
+	next := &protocol.Index{Settings: settings}
+	delaysExpiry := HasShorterRetention(index, next) || IsStandby(next) && !IsStandby(index)
+	if !delaysExpiry || e.isReplayBefore(Version4) {
 		return
 	}
 	maxDueStamp := e.GetMaxExpiredStamp(index)

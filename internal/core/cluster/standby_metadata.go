@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,7 +28,11 @@ func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protoc
 	if index == nil || index.Deletion != nil {
 		return refuseNotFound("no index has uuid [%s]", change.GetIndexUuid())
 	}
-	if !AcceptsPages(index) || !proto.Equal(index.Settings, change.ExpectedSettings) || e.HasReplicatedMetadataAfter(change.ReadStateVersion) {
+	hasExpectedMode := AcceptsPages(index)
+	if change.IsTail {
+		hasExpectedMode = IsTailPending(index)
+	}
+	if !hasExpectedMode || !proto.Equal(index.Settings, change.ExpectedSettings) || e.HasReplicatedMetadataAfter(change.ReadStateVersion) {
 		return refuseConflict("the metadata of index [" + index.Name + "]")
 	}
 	if refusal := e.checkIndexUpdate(index, change.Settings); refusal != nil {
@@ -42,16 +48,33 @@ func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protoc
 		return refusal
 	}
 	index = proto.CloneOf(e.Indices[index.Name])
-	hasAllUsers := change.HasAllUsers || index.StandbyMetadata.GetHasAllUsers()
+	previous, hasSameSettings := index.StandbyMetadata, proto.Equal(index.Settings, change.Settings)
 	index.StandbyMetadata = &protocol.StandbyMetadata{
-		SourceClusterId: change.SourceClusterId, StateVersion: e.Version + 1, HasAllUsers: hasAllUsers,
-		ReadStateVersion: change.ReadStateVersion, SourceStateVersion: change.SourceStateVersion,
+		SourceClusterId: change.SourceClusterId, StateVersion: e.Version + 1, HasAllUsers: change.HasAllUsers || previous.GetHasAllUsers(),
+		ReadStateVersion: change.ReadStateVersion, SourceStateVersion: previous.GetSourceStateVersion(), RetentionClockNs: previous.GetRetentionClockNs(),
+	}
+	if hasSameSettings { // The clock of a change of the retention would apply to the previous retention.
+		index.StandbyMetadata.RetentionClockNs = max(previous.GetRetentionClockNs(), min(change.RetentionClockNs, int64(e.RetentionClock)))
 	}
 	e.indices.putRecord(index.Name, index)
-	if proto.Equal(index.Settings, change.Settings) {
+	if change.HasAllUsers {
+		e.recordCopiedUsers(change)
+	}
+	if hasSameSettings {
 		return nil
 	}
 	return e.updateIndex(&protocol.Index{Uuid: index.Uuid, Settings: change.Settings}, nil)
+}
+
+// recordCopiedUsers updates every index of the source, because they share the users, and any of them may start a failback.
+func (e *editor) recordCopiedUsers(change *protocol.MetadataReplication) {
+	for _, name := range slices.Sorted(maps.Keys(e.Indices)) {
+		if stored := e.Indices[name].StandbyMetadata; stored.GetHasAllUsers() && stored.SourceClusterId == change.SourceClusterId {
+			index := proto.CloneOf(e.Indices[name])
+			index.StandbyMetadata.SourceStateVersion = change.SourceStateVersion
+			e.indices.putRecord(name, index)
+		}
+	}
 }
 
 // HasReplicatedMetadataAfter reports whether a MetadataReplication has committed after the state with stateVersion.

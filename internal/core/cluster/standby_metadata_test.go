@@ -2,6 +2,9 @@ package cluster
 
 import (
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/protocol"
 )
@@ -32,4 +35,33 @@ func TestMetadataIsAppliedInTheOrderOfItsReadsAndNotAfterAPromotion(t *testing.T
 		IndexUuid: "uuid", Replacement: &protocol.StandbyPromotion{},
 	}}})
 	requireReplication("fenced", state.Version, protocol.AdminError_ADMIN_ERROR_CONFLICT)
+}
+
+func TestStandbyExpiresOnlyThroughItsConfirmedClock(t *testing.T) {
+	const retention = 10 * time.Second
+	settings := &protocol.IndexSettings{ShardCount: 1, RoutingShardCount: 1, MinInSyncCopies: 1, RetentionNs: int64(retention)}
+	state := BuildState(&protocol.StateDelta{Version: 1, Indices: []*protocol.Index{{Name: "scans", Uuid: "uuid", Settings: settings}}, Shards: []*protocol.Shard{{}}})
+	state.ClusterID, state.ClusterVersion, state.RetentionClock = "west", VersionStandby, time.Minute
+	requireExpiredSeconds := func(expected time.Duration, request *protocol.AdminRequest) {
+		t.Helper()
+		tick := &protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: int64(state.RetentionClock + time.Minute)}}
+		state, _, _ = Apply(state, &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_Admin{Admin: request}}, tick}})
+		if actual := time.Duration(state.GetMaxExpiredStamp(state.Indices["scans"])).Round(time.Second); actual != expected*time.Second {
+			t.Fatalf("after %v the highest expired stamp is %v, expected %d s", request, actual, expected)
+		}
+	}
+	buildReplication := func(newRetention time.Duration) *protocol.AdminRequest {
+		current := state.Indices["scans"].Settings
+		next := proto.CloneOf(current)
+		next.RetentionNs = int64(newRetention)
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: &protocol.MetadataReplication{
+			IndexUuid: "uuid", ReadStateVersion: state.Version, ExpectedSettings: current, Settings: next, RetentionClockNs: int64(state.RetentionClock),
+		}}}
+	}
+	fenced := proto.CloneOf(settings)
+	fenced.OtherSettings = map[string]string{SettingStandby: "true"}
+	requireExpiredSeconds(50, &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: &protocol.Index{Uuid: "uuid", Settings: fenced}}})
+	requireExpiredSeconds(110, buildReplication(retention))
+	requireExpiredSeconds(110, buildReplication(100*time.Second))
+	requireExpiredSeconds(140, buildReplication(100*time.Second))
 }

@@ -21,8 +21,9 @@ func ExportUsers(state *cluster.State) (exported []*protocol.User) {
 	for _, name := range slices.Sorted(maps.Keys(state.Users)) {
 		users = append(users, state.Users[name])
 	}
-	for user, sharing := range state.IterateGrantLists(slices.Values(users)) {
-		if user = copyWithOwner(user, user.SourceClusterId); followers[user.SourceClusterId] == "" {
+	for stored, sharing := range state.IterateGrantLists(slices.Values(users)) {
+		user := copyWithOwner(stored, stored.SourceClusterId)
+		if user.ChangeVersion, user.CreationVersion = stored.ChangeVersion, stored.CreationVersion; followers[user.SourceClusterId] == "" {
 			user.SourceClusterId = ""
 		}
 		if sharing != nil {
@@ -75,6 +76,29 @@ func PlanUsers(state *cluster.State, index *protocol.Index, source *protocol.Sou
 	}
 	for name, own := range state.Users {
 		if !isOffered[name] && (own.SourceClusterId == source.ClusterId || wasCopied(own) && isClaimable(own)) {
+			plan.DeletedNames = append(plan.DeletedNames, name)
+		}
+	}
+	slices.Sort(plan.DeletedNames)
+	return plan
+}
+
+// PlanUserTail returns the changes that source has made after its state with copiedVersion, which a promoted cluster has
+// copied last. A user that was changed or deleted in state since then stays as it is.
+func PlanUserTail(state *cluster.State, copiedVersion uint64, source *protocol.SourceMetadata) (plan UserPlan) {
+	isOffered := make(map[string]bool, len(source.Users))
+	for _, offered := range source.Users {
+		isOffered[offered.Name] = true
+		switch own := state.Users[offered.Name]; {
+		case offered.ChangeVersion <= copiedVersion || own != nil && haveSameAccess(own, offered):
+		case own.GetSourceClusterId() == source.ClusterId || own == nil && offered.CreationVersion > copiedVersion:
+			plan.Users = append(plan.Users, copyWithOwner(offered, source.ClusterId))
+		case own != nil:
+			plan.ShadowedNames = append(plan.ShadowedNames, own.Name)
+		}
+	}
+	for name, own := range state.Users {
+		if !isOffered[name] && own.SourceClusterId == source.ClusterId {
 			plan.DeletedNames = append(plan.DeletedNames, name)
 		}
 	}

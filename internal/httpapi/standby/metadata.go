@@ -23,6 +23,10 @@ type Metadata struct {
 	StateVersion uint64 `json:"state_version"`
 	// SourceStateVersion is the StateVersion that came with Content.
 	SourceStateVersion uint64 `json:"source_state_version,omitempty"`
+	// RetentionClockNs is set if the standby's documents age no further until a PUT returns it.
+	RetentionClockNs int64 `json:"retention_clock_ns,omitempty"`
+	// IsTail selects a promoted index with a pending tail, which takes only the source's unsent changes of users.
+	IsTail bool `json:"tail,omitempty"`
 	// Digest identifies Content, which is an encoded protocol.SourceMetadata. A response omits the Content with known_digest.
 	Digest  string `json:"digest,omitempty"`
 	Content []byte `json:"content,omitempty"`
@@ -57,6 +61,7 @@ func (h *handlers) handleGetMetadata(call *rest.Call) error {
 		return catalog.NewIndexNotFoundError(call.GetVariable("index"), "; it was deleted")
 	}
 	response := h.metadata.describeIndex(state, index, call.GetParameter("known_digest"), call.Principal != nil)
+	response.RetentionClockNs = getUnconfirmedClock(state, index)
 	if !call.GetBool("content", true) {
 		response.Content = nil
 	}
@@ -107,8 +112,15 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 	if _, err := h.findCurrentIndex(call); err != nil {
 		return err
 	}
+	checkMode, planChange := func(index *protocol.Index) error { return h.admitPages(call, index) }, planReplication
+	if request.IsTail {
+		checkMode, planChange = checkTailPending, planTail
+	}
+	if call.Principal == nil {
+		source.Users = nil
+	}
 	for {
-		index, err := h.findWritableIndex(call, request.IndexUUID, func(index *protocol.Index) error { return h.admitPages(call, index) })
+		index, err := h.findWritableIndex(call, request.IndexUUID, checkMode)
 		if err != nil {
 			return err
 		}
@@ -116,24 +128,20 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		if request.StateVersion > state.Version {
 			return rest.NewArgumentError("[state_version] is %d, expected at most %d", request.StateVersion, state.Version)
 		}
-		var plan standby.UserPlan
-		if call.Principal != nil && len(source.Users) > 0 && source.ClusterId != state.ClusterID {
-			plan = standby.PlanUsers(state, index, source)
-		}
-		aliases, aliasError := selectAliases(state, index, source.Aliases)
-		change, err := buildReplication(state, index, source, plan, aliases)
+		plan, err := planChange(state, index, source, &request)
 		if err != nil {
 			return err
 		}
+		change := plan.change
 		if change == nil {
 			h.catalog.FenceAliases(index.UnfencedAliases, call.GetDeadline()) // A promotion confirms them in any case.
-			response := map[string]any{"acknowledged": aliasError == nil, "shadowed_users": plan.ShadowedNames}
-			if aliasError != nil {
-				response["alias_error"] = aliasError.Error()
+			response := map[string]any{"acknowledged": plan.aliasError == nil, "shadowed_users": plan.shadowedNames}
+			if plan.aliasError != nil {
+				response["alias_error"] = plan.aliasError.Error()
 			}
 			return call.WriteJSON(response)
 		}
-		change.ReadStateVersion, change.SourceStateVersion = request.StateVersion, request.SourceStateVersion
+		change.ReadStateVersion, change.SourceStateVersion, change.IsTail = request.StateVersion, request.SourceStateVersion, request.IsTail
 		_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}})
 		if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return rest.NewError(http.StatusConflict, MetadataConflictErrorType, "the metadata has changed after [state_version]; read both sites again")

@@ -1,8 +1,10 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -16,10 +18,7 @@ import (
 	"syncset/internal/timeutil"
 )
 
-const (
-	metadataPollInterval     = 500 * time.Millisecond
-	confirmationPollInterval = 20 * time.Millisecond
-)
+const confirmationPollInterval = 20 * time.Millisecond
 
 // metadataReplicator copies the index's settings, mappings and aliases, and the cluster's users.
 type metadataReplicator struct {
@@ -28,8 +27,12 @@ type metadataReplicator struct {
 	latest       standby.Metadata
 	targetDigest string
 	// confirmTime is the start of a recent read of the feed that has continued the standby's position.
-	confirmTime   atomic.Pointer[time.Time]
+	confirmTime atomic.Pointer[time.Time]
+	// completeTime is the start of the last read of the source that the standby has followed.
+	completeTime  atomic.Pointer[time.Time]
 	aliasWarnings rate.Sometimes
+	// shadowedNames are the users of the last warning, as JSON.
+	shadowedNames string
 }
 
 func (m *metadataReplicator) confirmSource(requestTime time.Time) {
@@ -38,11 +41,12 @@ func (m *metadataReplicator) confirmSource(requestTime time.Time) {
 
 func (m *metadataReplicator) followMetadata(ctx context.Context) error {
 	for {
+		nextTime := time.Now().Add(pollInterval)
 		err := retryForever(ctx, func(timeout time.Duration) error { return m.copyMetadata(ctx, timeout) })
 		if err != nil {
 			return fmt.Errorf("replication of users and settings has stopped, and the target keeps its documents: %w", err)
 		}
-		if !timeutil.SleepFor(ctx, metadataPollInterval) {
+		if !timeutil.SleepFor(ctx, time.Until(nextTime)) {
 			return nil
 		}
 	}
@@ -50,11 +54,12 @@ func (m *metadataReplicator) followMetadata(ctx context.Context) error {
 
 // copyMetadata reads the standby's state version before the source, so the standby can refuse a read that a later one has overtaken.
 func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Duration) error {
-	path := m.getStandbyPath() + "/_metadata"
+	path := m.getMetadataPath()
 	target, err := m.target.fetchMetadata(ctx, timeout, path+"?content=false&known_digest="+m.targetDigest, m.targetUUID)
 	if err != nil {
 		return err
 	}
+	readTime := time.Now()
 	source, err := m.source.fetchMetadata(ctx, timeout, path+"?known_digest="+m.latest.Digest, m.sourceUUID)
 	if err != nil {
 		return err
@@ -63,28 +68,69 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 		m.latest, m.targetDigest = source, ""
 	}
 	if target.Digest == m.targetDigest {
-		return nil
+		if m.completeTime.Store(&readTime); target.RetentionClockNs == 0 {
+			return nil
+		}
 	}
 	if !m.waitForConfirmation(ctx) {
 		return context.Cause(ctx)
 	}
-	body, _ := json.Marshal(standby.Metadata{IndexUUID: m.targetUUID, StateVersion: target.StateVersion, SourceStateVersion: source.StateVersion, Content: m.latest.Content})
-	response, err := m.target.sendWithin(ctx, timeout, http.MethodPut, path, body)
-	if response.Get("error.type").Str == standby.MetadataConflictErrorType {
-		return nil
-	} else if err != nil {
+	source.Content = m.latest.Content
+	response, isStored, err := m.storeMetadata(ctx, timeout, source, target)
+	if !isStored {
 		return err
 	}
+	m.completeTime.Store(&readTime)
 	if problem := response.Get("alias_error"); problem.Exists() {
 		m.aliasWarnings.Do(func() { slog.Warn("retrying to replicate the aliases", "error", problem.Str) })
 		return nil
 	}
-	if names := response.Get("shadowed_users").Array(); len(names) > 0 {
-		slog.Warn("users are not replicated, because the standby's cluster has different ones of the same names; delete them there unless that is intended",
-			"user_count", len(names), "first_names", fmt.Sprint(names[:min(len(names), 10)]))
+	if names := response.Get("shadowed_users"); names.Raw != m.shadowedNames {
+		m.shadowedNames = names.Raw
+		logShadowedUsers(names, "users are not replicated, because the standby's cluster has different ones of the same names; delete them there unless that is intended")
 	}
 	m.targetDigest = target.Digest
 	return nil
+}
+
+// storeMetadata sends the content of source. isStored is false without an error if other metadata was stored after target was read.
+func (p *sitePair) storeMetadata(ctx context.Context, timeout time.Duration, source, target standby.Metadata) (response gjson.Result, isStored bool, err error) {
+	target.Digest, target.SourceStateVersion, target.Content = "", source.StateVersion, source.Content
+	body, _ := json.Marshal(target)
+	response, err = p.target.sendWithin(ctx, timeout, http.MethodPut, p.getMetadataPath(), body)
+	if response.Get("error.type").Str == standby.MetadataConflictErrorType {
+		return response, false, nil
+	}
+	return response, err == nil, err
+}
+
+// recoverUsers merges the source's unsent changes of users into the promoted target.
+func (p *sitePair) recoverUsers(ctx context.Context) error {
+	return retryForever(ctx, func(timeout time.Duration) error {
+		target, err := p.target.fetchMetadata(ctx, timeout, p.getMetadataPath()+"?content=false", p.targetUUID)
+		if err != nil {
+			return err
+		}
+		source, err := p.source.fetchMetadata(ctx, timeout, p.getMetadataPath(), p.sourceUUID)
+		if err != nil {
+			return err
+		}
+		target.IsTail = true
+		response, isStored, err := p.storeMetadata(ctx, timeout, source, target)
+		if !isStored {
+			return cmp.Or(err, errors.New("--to: a replicator has changed the users"))
+		}
+		logShadowedUsers(response.Get("shadowed_users"), "both sites have changed these users, which stay as they are at --to")
+		return nil
+	})
+}
+
+func (p *sitePair) getMetadataPath() string { return p.getStandbyPath() + "/_metadata" }
+
+func logShadowedUsers(names gjson.Result, message string) {
+	if list := names.Array(); len(list) > 0 {
+		slog.Warn(message, "user_count", len(list), "first_names", fmt.Sprint(list[:min(len(list), 10)]))
+	}
 }
 
 // waitForConfirmation keeps a source that has returned to a disk image from restoring its old users on the standby.
