@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{name: "acknowledge around a member on a slow node", seedStep: slowNodeSeedStep, patches: []patch{
 		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.primary.manager.state.IsCopyExcluded(f.primary.config, f.node)) || f.addition.stage"},
 	}},
-	{name: "withdraw the requested addition of a slow copy", seedStep: slowNodeSeedStep, patches: []patch{
+	{name: "withdraw the requested addition of a slow copy", scenario: "slow_copy_addition_in_doubt", patches: []patch{
 		{membershipSource, "\t\ta.cancelUnlessRequested()\n\t\treturn", "\t\ta.cancelUnlessRequested()\nif m.state.IsCopyExcluded(p.config, f.node) { a.stage = stageNone }\nreturn"},
 	}},
 	{name: "remove a slow member below min_in_sync_copies", seedStep: slowNodeSeedStep, patches: []patch{

@@ -56,6 +56,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"finalize-upgrade":  addSettleTime((*scenario).finalizeUpgrade),
 	"drain":             forEachNode((*node).drainNode),
 	"hand-off":          addSettleTime(forEachNode((*node).takeOverPrimary)),
+	"declare-slow":      addSettleTime(forEachNode((*node).declareSlow)),
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
 	"start-backup":      addSettleTime(forEachNode(func(n *node) { n.world.startBackup(n) })),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
@@ -151,6 +152,13 @@ func (n *node) takeOverPrimary() {
 	shard := n.world.checker.state.GetShard(scenarioShardID)
 	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: shard.FindIntactCopy(n.disk.nodeID).Id}
 	n.world.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_Place{Place: placement}})
+}
+
+// declareSlow commits a verdict that excludes the node's copies. The leader has no evidence for it, and withdraws it.
+func (n *node) declareSlow() {
+	record := n.world.checker.state.Nodes[n.disk.nodeID]
+	change := &protocol.SlownessChange{NodeId: record.Id, Incarnation: record.Incarnation, Slowness: &protocol.Slowness{ExcludesCopies: true}}
+	n.world.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_SetSlowness{SetSlowness: change}})
 }
 
 func (n *node) removeNode() {
