@@ -2,17 +2,39 @@ package operations
 
 import (
 	"context"
+	"flag"
 	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
 
+var (
+	zoneOutageDuration = flag.Duration("zone-outage", 0, "time for which TestSixControllersSurviveAZoneLossAndARollingRestart keeps the zone down before the restarts")
+	restartDowntime    = flag.Duration("restart-downtime", 0, "time for which that test keeps each restarting process down")
+)
+
+// requireNoNewCopies fails the test if, within duration, a copy in any state appears on a node that had none of its shard.
+func (f *fixture) requireNoNewCopies(duration time.Duration, original []devcluster.ShardLayout) {
+	f.t.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+		copies, err := f.RequireClient().ListShards(f.t.Context())
+		f.RequireNoError(err)
+		for _, shardCopy := range copies {
+			if node, err := f.FindProcess(shardCopy.Node); err == nil && !original[shardCopy.Shard].HasCopyOn([]*devcluster.Process{node}) {
+				f.t.Fatalf("shard %d has the new copy %+v, expected none while the zone is down", shardCopy.Shard, shardCopy)
+			}
+		}
+	}
+}
+
+// Its full length is -zone-outage 10m -restart-downtime 3s -timeout 20m.
 func TestSixControllersSurviveAZoneLossAndARollingRestart(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
@@ -22,6 +44,8 @@ func TestSixControllersSurviveAZoneLossAndARollingRestart(t *testing.T) {
 		t.Fatalf("status has err=%v, expected no warning in:\n%s", err, report)
 	}
 	load := f.StartLoad(200)
+	original, err := f.ListShardLayouts(t.Context(), testcluster.LoadIndexName)
+	f.RequireNoError(err)
 	lostRack := f.RequireLeader().Rack
 	isLost := func(process *devcluster.Process) bool { return process.Rack == lostRack }
 	survivors := slices.DeleteFunc(f.GetProcesses(), isLost)
@@ -36,10 +60,14 @@ func TestSixControllersSurviveAZoneLossAndARollingRestart(t *testing.T) {
 		load.RequireProgress()
 	}
 	waitForSurvivors("first")
+	f.requireNoNewCopies(*zoneOutageDuration, original)
+	survivingNodes := f.GetActiveNodes()
 	for _, process := range survivors {
 		process.Kill()
+		time.Sleep(*restartDowntime)
 		f.RequireNoError(process.Start())
 		waitForSurvivors(process.Name)
+		f.waitForPlacement(survivingNodes, 2*len(original), func(int, int) bool { return true })
 	}
 	f.RequireNoError(devcluster.StartAll(lost...))
 	f.waitForReport("6 of 6 healthy", "No problems")
