@@ -2,7 +2,7 @@
 //
 //  1. the next start, and the writes that precede a deletion, for which Reserves keeps a file;
 //  2. the log and the flushes of accepted writes, for which the node refuses further writes below the watermark;
-//  3. expiry, incoming copies and merges, which each need an Allocation, in this order of priority;
+//  3. expiry, incoming copies, merges and builds of secondary indexes, which each need an Allocation, in this order of priority;
 //  4. the retained log, which is trimmed as those proceed.
 //
 // See journal/disk-space.md.
@@ -24,13 +24,19 @@ var ErrNoSpace = errors.New("the disk has no room")
 type Priority uint8
 
 const (
+	// PriorityBuild is for the postings of a new secondary index. Its space is not returned, so it has the floor of PriorityCopy.
+	PriorityBuild Priority = iota
 	// PriorityMerge leaves the watermark. Below it, it is like PriorityExpiry, since only merges can free any space.
-	PriorityMerge Priority = iota
+	PriorityMerge
 	// PriorityCopy is for a rebuild or a restore. Its space is not returned, so it leaves half a watermark more.
 	PriorityCopy
 	// PriorityExpiry may use half of the free space, also below the watermark.
 	PriorityExpiry
 )
+
+func (p Priority) isLasting() bool {
+	return p == PriorityBuild || p == PriorityCopy
+}
 
 // Usage is one measurement of a disk, in bytes.
 type Usage struct {
@@ -53,7 +59,7 @@ func (u Usage) GetSpareSize() int64 {
 // getFloor returns the free bytes that a new allocation must leave.
 func (u Usage) getFloor(priority Priority) int64 {
 	switch {
-	case priority == PriorityCopy:
+	case priority.isLasting():
 		return u.Watermark + u.Watermark/2
 	case priority == PriorityExpiry || u.FreeSize < u.Watermark:
 		return min(u.Watermark, u.FreeSize/2)
@@ -74,6 +80,8 @@ type Request struct {
 type Allocator struct {
 	// MeasureUsage reads the file system.
 	MeasureUsage func() Usage
+	// GetTransientSize, unless it is nil, returns the bytes of the running merges and of the tables that await their deletion.
+	GetTransientSize func() int64
 
 	mutex       sync.Mutex
 	allocations map[*Allocation]bool
@@ -103,11 +111,30 @@ func (a *Allocator) getAvailableSize(usage Usage, priority, minPriority Priority
 			size -= other.getRemainingSize()
 		}
 	}
-	if priority == PriorityCopy {
+	if priority.isLasting() {
 		return size + usage.TrimmableSize - copySize
 	}
 	// Merges keep the half watermark that copies leave. Without any merge for the hours of a rebuild, writes would stall.
 	return size - min(copySize, max(usage.GetSpareSize(), 0))
+}
+
+// getShare is getAvailableSize for allocation, as if the merges and builds had not written yet: they return their space when
+// they are revoked. For a copy, that space is at least transientSize. It requires a.mutex.
+func (a *Allocator) getShare(usage Usage, allocation *Allocation, minPriority Priority, transientSize int64) int64 {
+	priority := allocation.Priority
+	var returnableSize, peerSize int64
+	if (priority == PriorityMerge || priority == PriorityCopy) && usage.FreeSize >= usage.Watermark {
+		for other := range a.allocations {
+			if other.Priority <= PriorityMerge {
+				returnableSize += other.writtenSize.Load()
+			}
+			if other.Priority == PriorityMerge && priority == PriorityMerge {
+				peerSize += other.writtenSize.Load()
+			}
+		}
+		usage.FreeSize += max(returnableSize, transientSize)
+	}
+	return a.getAvailableSize(usage, priority, minPriority, allocation.floor) - peerSize
 }
 
 // Allocate does not access the disk. usage must be a recent result of MeasureUsage. Release must follow a success.
@@ -115,7 +142,7 @@ func (a *Allocator) Allocate(usage Usage, request Request) (*Allocation, error) 
 	allocation := &Allocation{Request: request, allocator: a, floor: usage.getFloor(request.Priority)}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	availableSize := a.getAvailableSize(usage, request.Priority, request.Priority, allocation.floor)
+	availableSize := a.getShare(usage, allocation, request.Priority, 0)
 	if size := allocation.getRemainingSize(); size > availableSize {
 		return nil, fmt.Errorf("%w: copy %d needs %d bytes, but the disk has room for %d of its %d free bytes",
 			ErrNoSpace, request.Copy, size, max(availableSize, 0), usage.FreeSize)
@@ -132,22 +159,16 @@ func (a *Allocator) Allocate(usage Usage, request Request) (*Allocation, error) 
 func (a *Allocation) RecordWrite(size int) error {
 	allocator := a.allocator
 	a.writtenSize.Add(int64(size))
+	// A merge that has just ended returns its space only once its files are deleted. If that happens during the
+	// measurement, only a size from before it has them.
+	var transientSize int64
+	if a.Priority == PriorityCopy && allocator.GetTransientSize != nil {
+		transientSize = allocator.GetTransientSize()
+	}
 	usage := allocator.MeasureUsage()
 	allocator.mutex.Lock()
 	defer allocator.mutex.Unlock()
-	// Merges return their space when they end or are revoked, so it is divided as if they had not written yet.
-	var mergedSize int64
-	for other := range allocator.allocations {
-		if other.Priority == PriorityMerge && a.Priority != PriorityExpiry && usage.FreeSize >= usage.Watermark {
-			mergedSize += other.writtenSize.Load()
-		}
-	}
-	unmerged := usage
-	unmerged.FreeSize += mergedSize
-	availableSize := allocator.getAvailableSize(unmerged, a.Priority, a.Priority+1, a.floor)
-	if a.Priority == PriorityMerge {
-		availableSize -= mergedSize
-	}
+	availableSize := allocator.getShare(usage, a, a.Priority+1, transientSize)
 	if availableSize < 0 {
 		return fmt.Errorf("%w for the rest of copy %d: %d bytes are free, expected %d more", ErrNoSpace, a.Copy, usage.FreeSize, -availableSize)
 	}

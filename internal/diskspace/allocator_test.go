@@ -43,7 +43,7 @@ func TestEachPriorityLeavesItsFloor(t *testing.T) {
 		priority               Priority
 		freeSize, expectedSize int64
 	}{
-		{PriorityCopy, 1000, 850}, {PriorityMerge, 1000, 900}, {PriorityExpiry, 1000, 900},
+		{PriorityBuild, 1000, 850}, {PriorityCopy, 1000, 850}, {PriorityMerge, 1000, 900}, {PriorityExpiry, 1000, 900},
 		{PriorityMerge, 120, 20}, {PriorityExpiry, 120, 60}, {PriorityMerge, 80, 40},
 	} {
 		newTestDisk(test.freeSize).requireRoom(t, test.priority, test.expectedSize)
@@ -104,4 +104,40 @@ func TestConcurrentAllocationsNeverExceedTheSpace(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+func TestCopyIsAdmittedIntoTheSpaceThatAMergeHasWritten(t *testing.T) {
+	for priority, size := range map[Priority]int64{PriorityMerge: 900, PriorityBuild: 850} {
+		d := newTestDisk(1000)
+		lower := d.requireRoom(t, priority, size)
+		testutil.RequireNoError(t, d.writeBytes(lower, 800))
+		incoming := d.requireRoom(t, PriorityCopy, 850)
+		testutil.RequireNoError(t, d.writeBytes(incoming, 10))
+		if err := d.writeBytes(lower, 1); !errors.Is(err, ErrNoSpace) {
+			t.Errorf("priority=%d has err=%v, expected ErrNoSpace", priority, err)
+		}
+	}
+}
+
+func TestCopyContinuesWhileTheInputsOfAMergeAreDeleted(t *testing.T) {
+	d := newTestDisk(1000)
+	var transientSize int64
+	d.GetTransientSize = func() int64 { return transientSize }
+	incoming, merge := d.requireRoom(t, PriorityCopy, 850), d.requireRoom(t, PriorityMerge, 50)
+	testutil.RequireNoError(t, errors.Join(d.writeBytes(incoming, 830), d.writeBytes(merge, 50)))
+	merge.Release()
+	transientSize = 50
+	testutil.RequireNoError(t, d.writeBytes(incoming, 20))
+	if err := d.writeBytes(incoming, 1); !errors.Is(err, ErrNoSpace) {
+		t.Fatalf("the copy has err=%v below the watermark, expected ErrNoSpace", err)
+	}
+}
+
+func TestAdmittedMergeDoesNotRevokeAnotherMerge(t *testing.T) {
+	d := newTestDisk(1000)
+	d.requireRoom(t, PriorityCopy, 850)
+	first, err := d.Allocate(d.MeasureUsage(), Request{Priority: PriorityMerge, Size: 40})
+	testutil.RequireNoError(t, errors.Join(err, d.writeBytes(first, 30)))
+	second := d.requireRoom(t, PriorityMerge, 10)
+	testutil.RequireNoError(t, errors.Join(d.writeBytes(second, 10), d.writeBytes(first, 10)))
 }

@@ -99,6 +99,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	if err != nil {
 		return nil, nil, err
 	}
+	s.space.GetTransientSize = s.engine.GetTransientSize
 	s.indexedReader = newIndexedReader(env, s.engine)
 	s.workers = newWorkerPool(env, s.engine, s.log)
 	host := hostClient{env.inbox}

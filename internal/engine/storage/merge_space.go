@@ -68,9 +68,9 @@ func (m *merge) allocateSpace(usage diskspace.Usage) (err error) {
 	return nil
 }
 
-// recordWrittenSize fails once the merge has lost its space.
-func (m *merge) recordWrittenSize(writtenSize int64) error {
-	if err := m.allocation.RecordWrite(int(writtenSize - m.allocation.GetWrittenSize())); err != nil {
+// recordWrittenSize fails once allocation has lost its space.
+func recordWrittenSize(allocation *diskspace.Allocation, writtenSize int64) error {
+	if err := allocation.RecordWrite(int(writtenSize - allocation.GetWrittenSize())); err != nil {
 		return fmt.Errorf("%w: %w", ErrLacksSpace, err)
 	}
 	return nil

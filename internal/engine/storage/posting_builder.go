@@ -164,20 +164,25 @@ func (s *Store) buildCopy(copyID protocol.CopyID) (isComplete bool) {
 func (s *Store) buildRun(copyID protocol.CopyID, v *version) (err error) {
 	r, job := v.runs[0], background.StartJob(s.lifetime, background.PriorityNormal, s.builder.limiter)
 	defer job.Finish()
+	definitions, areKnown := s.getDefinitions(v.state.Shard)
+	w := s.newPostingWriter(copyID, definitions, areKnown, v.runs)
+	allocation, err := s.allocateBuild(copyID, r, w)
+	defer func() { s.releaseBuild(copyID, r, allocation, err) }()
+	if err != nil {
+		return err
+	}
+	defer w.discardFiles()
 	stepSize := s.options.MergeStepSize
 	takeStep := func(size int) error {
 		if stepSize += size; stepSize < s.options.MergeStepSize {
 			return job.AddRecord(size)
 		} else if stepSize = 0; !s.isReplaceable(copyID, r, false) {
 			return errMergeObsolete
-		} else if s.options.Space.MeasureUsage().IsFull() {
-			return ErrLacksSpace
+		} else if err := recordWrittenSize(allocation, w.getWrittenSize()); err != nil {
+			return err
 		}
 		return job.AddRecord(size)
 	}
-	definitions, areKnown := s.getDefinitions(v.state.Shard)
-	w := s.newPostingWriter(copyID, definitions, areKnown, v.runs)
-	defer w.discardFiles()
 	if w != nil {
 		w.takeStep, w.keptSeqNos = takeStep, nil
 	}

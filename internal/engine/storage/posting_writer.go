@@ -192,7 +192,10 @@ func (w *postingWriter) getWrittenSize() (size int64) {
 	if w == nil {
 		return 0
 	}
-	return sumTableSizes(w.written) + int64(sumStoredSizes(w.spills))
+	if w.current != nil {
+		size = w.current.GetSize()
+	}
+	return size + sumTableSizes(w.written) + int64(sumStoredSizes(w.spills))
 }
 
 func (w *postingWriter) discardFiles() {
