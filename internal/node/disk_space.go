@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"syscall"
 	"time"
 
@@ -78,8 +79,10 @@ func (s *storage) measureDiskUsage() diskspace.Usage {
 // sendDiskReports tells the control plane which copies fit on this node, and how busy its shards are.
 func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 	meter := loadMeter{getOperationCounts: s.engine.GetOperationCounts}
+	var previousLoad *protocol.LoadReport
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
 		report := &protocol.DiskReport{TransientSize: s.engine.GetTransientSize(), Load: meter.buildReport(time.Now(), s.states.GetState(), s.directory.identity.NodeID)}
+		report.PreviousLoad, previousLoad = previousLoad, cmp.Or(report.Load, previousLoad)
 		report.CopySizes, report.AvailableSize = s.space.ListIncomingCopies()
 		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {

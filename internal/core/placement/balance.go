@@ -62,7 +62,7 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 		if successor := p.findTrafficHandoffTarget(shard); successor != nil {
 			p.planHandoff(plan, shard, successor)
 		} else if scope < scopeAll || p.unsettledShards[shard.Id] || !p.planMove(plan, shard, bounds) {
-			p.planPrimaryMove(plan, shard, meanPrimaryCount, scope)
+			p.planPrimaryMove(plan, shard, meanPrimaryCount, scope, bounds.lacksDiskReports && p.hasInheritedShards)
 		}
 	}
 }
@@ -91,7 +91,7 @@ type targetBounds struct {
 	// lowestCounts covers the nodes up to the low utilization limit. The other two fields cover those above it.
 	lowestCounts, lowestFullerCounts copyCounts
 	lowestFullerUtilization          float64
-	// lacksDiskReports means that the utilizations are not known yet.
+	// lacksDiskReports means that the utilizations and the traffic are not known yet.
 	lacksDiskReports bool
 }
 
@@ -184,8 +184,9 @@ func (p *Planner) findMoveTarget(shard *protocol.Shard, source *nodeEntry, bound
 	return nil
 }
 
-// planPrimaryMove hands off a primary whose copy is surplus, or whose node leads too many shards.
-func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimaryCount float64, scope balancingScope) {
+// planPrimaryMove hands off a primary whose copy is surplus, or whose node leads too many shards. With lacksTraffic,
+// an earlier leader may have had the traffic as a reason for that.
+func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimaryCount float64, scope balancingScope, lacksTraffic bool) {
 	entry, target := p.shards[shard.Id], p.findHandoffTarget(shard)
 	if target == nil || !p.state.IsPrimaryAvailable(shard) {
 		return
@@ -197,7 +198,7 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	}
 	crossesMean := float64(entry.index.getLoad(source).primaryCount) > meanPrimaryCount && float64(entry.index.getLoad(targetNode).primaryCount) < meanPrimaryCount
 	shouldMove := p.improvesPrimaryBalance(entry, targetNode) && (crossesMean || needsRelief || !p.isDirectPass) &&
-		(source.condition.ShedLevel > targetNode.condition.ShedLevel || float64(targetNode.traffic+movedTraffic) <= p.getMaxTrafficForCounts(source, movedTraffic))
+		(source.condition.ShedLevel > targetNode.condition.ShedLevel || !lacksTraffic && float64(targetNode.traffic+movedTraffic) <= p.getMaxTrafficForCounts(source, movedTraffic))
 	if p.unsettledShards[shard.Id] {
 		completeShard := shard.OmitLogCopies()
 		copies := p.classifyCopies(completeShard)

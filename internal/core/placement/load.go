@@ -103,7 +103,9 @@ type shardEntry struct {
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
 	// and cancels the move.
 	moveSource *nodeEntry
-	traffic    shardTraffic
+	// traffic is zero until isTrafficMeasured is set.
+	traffic           shardTraffic
+	isTrafficMeasured bool
 	// nextSender is the node to which the primary is about to be handed off, to send a new copy.
 	nextSender *nodeEntry
 	// reservation is recomputed by each repair pass, so a new leader restores it.

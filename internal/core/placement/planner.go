@@ -79,6 +79,8 @@ type Planner struct {
 	hasSheddingNode    bool
 	// expectsDiskReports bounds the wait of awaitsDiskReports.
 	expectsDiskReports bool
+	// hasInheritedShards means that an earlier leader has placed some shards.
+	hasInheritedShards bool
 
 	// A change requests a new pass, which starts when the queue of the current pass is empty.
 	repairQueue, balanceQueue         []protocol.ShardID
@@ -97,6 +99,7 @@ func NewPlanner(options Options, state *cluster.State) *Planner {
 		unsettledShards: map[protocol.ShardID]bool{},
 	}
 	p.UpdateState(state, state.BuildSnapshot())
+	p.hasInheritedShards = len(p.shards) > 0
 	p.updateUtilizationLimits()
 	p.updateTrafficLimits()
 	return p

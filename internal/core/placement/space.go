@@ -17,6 +17,9 @@ func AddGrowthMargin(size int64) int64 {
 // SetDiskReport updates the free space, the copy sizes and the load of a node that exists in the state.
 func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
 	node := p.nodes[id]
+	if node.disk == nil {
+		p.addShardLoads(node, report.GetPreviousLoad())
+	}
 	if node.hasRefusedCopy || node.disk == nil {
 		p.requestPasses()
 	}

@@ -56,15 +56,25 @@ func (p *Planner) updateTrafficLimits() {
 	}
 }
 
-// addLoadReport smooths the rates of the shards that node leads. They stay with a shard when its primary changes.
-func (p *Planner) addLoadReport(node *nodeEntry, report *protocol.LoadReport) {
-	for _, measured := range report.Shards {
+// addShardLoads smooths the rates of the shards that node leads. They stay with a shard when its primary changes. The first
+// rates of a shard count fully, or a new leader would balance by number for a minute, and undo the steps of its predecessor.
+func (p *Planner) addShardLoads(node *nodeEntry, report *protocol.LoadReport) {
+	for _, measured := range report.GetShards() {
 		if entry := p.shards[measured.ShardId]; entry != nil && p.state.GetShard(entry.id).GetPrimary().GetNodeId() == node.record.Id {
+			traffic := shardTraffic{int64(measured.WriteRate), int64(measured.ReadRate)}
+			if entry.isTrafficMeasured {
+				traffic = shardTraffic{smoothRate(entry.traffic.writeRate, measured.WriteRate), smoothRate(entry.traffic.readRate, measured.ReadRate)}
+			}
+			entry.isTrafficMeasured = true
 			entry.addContribution(-1)
-			p.setShardTraffic(entry, shardTraffic{smoothRate(entry.traffic.writeRate, measured.WriteRate), smoothRate(entry.traffic.readRate, measured.ReadRate)})
+			p.setShardTraffic(entry, traffic)
 			entry.addContribution(1)
 		}
 	}
+}
+
+func (p *Planner) addLoadReport(node *nodeEntry, report *protocol.LoadReport) {
+	p.addShardLoads(node, report)
 	p.updateTrafficLimits()
 	wasAboveLow := node.isAboveLowTraffic
 	node.isAboveLowTraffic = float64(node.traffic) > p.trafficLimits.low

@@ -137,3 +137,30 @@ func TestChangingSkewedLoadReturnsNoCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestNewLeaderKeepsThePlacementByLoad(t *testing.T) {
+	for name, change := range map[string]func(*protocol.ShardLoad){
+		"reads":  func(load *protocol.ShardLoad) { load.ReadRate = 2000 },
+		"writes": func(load *protocol.ShardLoad) { load.WriteRate = 2000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newTrafficModel(t, 12, 240)
+			m.changeLoads(8, change)
+			m.runLoadReports(150)
+			m.moveCount, m.handoffCount = 0, 0
+			m.replaceLeader()
+			// The first report to a leader rarely ends a period of measurement.
+			reports := m.buildDiskReports()
+			for id := range protocol.NodeID(len(reports)) {
+				report := reports[id+1]
+				report.PreviousLoad, report.Load = report.Load, nil
+				m.planner.SetDiskReport(id+1, report)
+				m.runRound()
+			}
+			peakRatio := m.getPeakTrafficRatio()
+			if m.runLoadReports(100); m.moveCount+m.handoffCount > 0 {
+				t.Errorf("moveCount=%d and handoffCount=%d, and the peak ratio was %.2f, expected no step", m.moveCount, m.handoffCount, peakRatio)
+			}
+		})
+	}
+}

@@ -524,7 +524,9 @@ type DiskReport struct {
 	// The bytes that running merges and obsolete tables take for now, and that neither field above counts.
 	TransientSize int64 `protobuf:"varint,3,opt,name=transient_size,json=transientSize,proto3" json:"transient_size,omitempty"`
 	// Set in every tenth report.
-	Load          *LoadReport `protobuf:"bytes,295,opt,name=load,proto3" json:"load,omitempty"`
+	Load *LoadReport `protobuf:"bytes,295,opt,name=load,proto3" json:"load,omitempty"`
+	// The latest load that an earlier report had, for a new leader.
+	PreviousLoad  *LoadReport `protobuf:"bytes,350,opt,name=previous_load,json=previousLoad,proto3" json:"previous_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *DiskReport) GetTransientSize() int64 {
 func (x *DiskReport) GetLoad() *LoadReport {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *DiskReport) GetPreviousLoad() *LoadReport {
+	if x != nil {
+		return x.PreviousLoad
 	}
 	return nil
 }
@@ -1223,14 +1232,15 @@ const file_session_proto_rawDesc = "" +
 	"\vRestoration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
-	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\x85\x02\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xc0\x02\n" +
 	"\n" +
 	"DiskReport\x12%\n" +
 	"\x0eavailable_size\x18\x01 \x01(\x03R\ravailableSize\x12A\n" +
 	"\n" +
 	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x12%\n" +
 	"\x0etransient_size\x18\x03 \x01(\x03R\rtransientSize\x12(\n" +
-	"\x04load\x18\xa7\x02 \x01(\v2\x13.syncset.LoadReportR\x04load\x1a<\n" +
+	"\x04load\x18\xa7\x02 \x01(\v2\x13.syncset.LoadReportR\x04load\x129\n" +
+	"\rprevious_load\x18\xde\x02 \x01(\v2\x13.syncset.LoadReportR\fpreviousLoad\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"8\n" +
@@ -1330,22 +1340,23 @@ var file_session_proto_depIdxs = []int32{
 	3,  // 1: syncset.Seal.source:type_name -> syncset.SealReply
 	15, // 2: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
 	8,  // 3: syncset.DiskReport.load:type_name -> syncset.LoadReport
-	9,  // 4: syncset.LoadReport.shards:type_name -> syncset.ShardLoad
-	11, // 5: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
-	0,  // 6: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
-	3,  // 7: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
-	4,  // 8: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
-	5,  // 9: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
-	6,  // 10: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
-	7,  // 11: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
-	10, // 12: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
-	2,  // 13: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	16, // 14: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 4: syncset.DiskReport.previous_load:type_name -> syncset.LoadReport
+	9,  // 5: syncset.LoadReport.shards:type_name -> syncset.ShardLoad
+	11, // 6: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
+	0,  // 7: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
+	3,  // 8: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
+	4,  // 9: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
+	5,  // 10: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
+	6,  // 11: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
+	7,  // 12: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
+	10, // 13: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
+	2,  // 14: syncset.ControllerMessage.seals:type_name -> syncset.Seal
+	16, // 15: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
