@@ -90,10 +90,20 @@ func (j *Job) AddRecord(size int) error {
 
 // TakeStep accounts for size bytes, and returns when the job may continue. It fails only once the job's context has ended.
 func (j *Job) TakeStep(size int) error {
+	j.takeSharedTokens(size)
+	return j.takeUnpacedStep(size)
+}
+
+// TakeLocalStep is TakeStep for a transfer's bytes that need no network. They count toward the shared limit, but not the job's own.
+func (j *Job) TakeLocalStep(size int) error {
+	j.takeSharedTokens(size)
+	return j.takeUnpacedStep(0)
+}
+
+func (j *Job) takeSharedTokens(size int) {
 	if j.limiter != nil && j.Priority != PriorityUrgent {
 		j.takeTokens(j.pacer.countBytes(time.Now(), size), size)
 	}
-	return j.takeUnpacedStep(size)
 }
 
 func (j *Job) takeTokens(limiter *rate.Limiter, size int) {

@@ -190,22 +190,27 @@ func (s *stream) sendResult(kind frameKind, cause error) error {
 	return cause
 }
 
-// takeStep follows the urgency, because the shard can lose another copy during a transfer of hours.
 func (s *stream) takeStep(size int) error {
+	s.updatePriority()
+	return s.job.TakeStep(size)
+}
+
+// updatePriority follows the urgency, because the shard can lose another copy during a transfer of hours.
+func (s *stream) updatePriority() {
 	if now := time.Now(); !now.Before(s.urgencyPollTime) {
 		s.job.Priority, s.urgencyPollTime = background.PriorityNormal, now.Add(urgencyPollInterval)
 		if s.isUrgent() {
 			s.job.Priority = background.PriorityUrgent
 		}
 	}
-	return s.job.TakeStep(size)
 }
 
 // recordLocalRead is a step of the transfer that needs no network, and so does not count toward its rate.
-func (s *stream) recordLocalRead(int) error {
+func (s *stream) recordLocalRead(size int) error {
 	s.progress.Add(1)
 	defer s.progress.Add(1)
-	return s.takeStep(0)
+	s.updatePriority()
+	return s.job.TakeLocalStep(size)
 }
 
 // Write implements io.Writer.
