@@ -60,10 +60,14 @@ func TestStartupReserveGrowsBelowTheWatermark(t *testing.T) {
 		"expiry needs the space":    {2048, 8192, 0, true, 2048},
 		"expiry lacks space":        {4096, 0, 0, true, 2048},
 	} {
-		reserves := &Reserves{startupSize: test.currentKiB << 10, isReclaimed: true}
+		reserves := &Reserves{directory: t.TempDir(), startupSize: test.currentKiB << 10, isReclaimed: true}
+		path := filepath.Join(reserves.directory, StartupReserveName)
+		testutil.RequireNoError(t, os.WriteFile(path, make([]byte, reserves.startupSize), 0o600))
 		demand := Demand{BufferedSize: test.bufferedKiB << 10, HasUnflushedExpiry: test.hasUnflushedExpiry}
-		if size := reserves.computeStartupSize(-1, test.freeKiB<<10, demand); size != test.expectedKiB<<10 {
-			t.Errorf("%s: size=%d KiB, expected %d KiB", name, size>>10, test.expectedKiB)
+		reserves.AdjustSizes(Usage{FreeSize: test.freeKiB << 10, Watermark: 1 << 30}, demand)
+		info, err := os.Stat(path)
+		if testutil.RequireNoError(t, err); info.Size() != test.expectedKiB<<10 {
+			t.Errorf("%s: size=%d KiB, expected %d KiB", name, info.Size()>>10, test.expectedKiB)
 		}
 	}
 }

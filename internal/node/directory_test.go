@@ -2,11 +2,13 @@ package node
 
 import (
 	"encoding/json"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"syncset/internal/datadir"
 	"syncset/internal/diskspace"
 	"syncset/internal/testutil"
 )
@@ -130,12 +132,15 @@ func TestRegisteredNodeNeedsItsEngineAndLog(t *testing.T) {
 func TestStartupReserveIsFreedBeforeStorageOpens(t *testing.T) {
 	options := newMinimalOptions()
 	options.DataDirectory = t.TempDir()
-	// The node creates the reserve again, but not this directory.
-	path := filepath.Join(options.DataDirectory, diskspace.StartupReserveName, "content")
+	path := filepath.Join(options.DataDirectory, diskspace.StartupReserveName)
 	requireNoError(t, openTestDirectory(t, options.DataDirectory).close())
-	requireNoError(t, os.MkdirAll(path, 0o700))
-	startUnregisteredNode(t, options)
-	if _, err := os.Stat(path); err == nil {
-		t.Fatalf("%s exists, expected that it is removed", path)
+	requireNoError(t, os.WriteFile(path, []byte("reserved"), 0o600))
+	// An unreadable record ends the start at its first access to the storage.
+	requireNoError(t, os.Mkdir(filepath.Join(options.DataDirectory, datadir.StateRecordName+".0"), 0o700))
+	options.Logger = slog.New(slog.DiscardHandler)
+	_, err := Start(options)
+	requireErrorContains(t, err, "open the saved cluster state")
+	if _, err := os.Stat(path); !os.IsNotExist(err) {
+		t.Fatalf("Stat returned %v, expected that %s is removed", err, path)
 	}
 }

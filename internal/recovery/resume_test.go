@@ -291,9 +291,9 @@ func FuzzDecodeInventory(f *testing.F) {
 	base := engine.Base{Lineage: lineage.New(protocol.LineageElement{Position: sourcePosition}, sourcePosition), RunEnds: []uint64{3, 9}}
 	f.Add(encodeInventory(engine.Inventory{Staged: engine.StagedSizes{strings.Repeat("ab", hashSize): 7}, Bases: []engine.Base{base}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		// A shorter input cannot exceed maxRunEndCount.
-		inventory, err := decodeInventory(encoded[:min(len(encoded), maxRunEndCount)])
-		if err != nil || len(encoded) == 0 || len(inventory.Bases) > maxBaseCount {
+		inventory, err := decodeInventory(encoded[:min(len(encoded), maxChunkSize)])
+		hasTooManyRuns := slices.ContainsFunc(inventory.Bases, func(base engine.Base) bool { return len(base.RunEnds) > maxRunEndCount })
+		if err != nil || len(encoded) == 0 || len(inventory.Bases) > maxBaseCount || hasTooManyRuns {
 			return
 		}
 		if again, _ := decodeInventory(encodeInventory(inventory)); !reflect.DeepEqual(again, inventory) {
