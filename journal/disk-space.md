@@ -20,7 +20,8 @@ An allocation counts the unwritten bytes of those with its own or a higher prior
 
 **Wrong guess.** The first version capped the copies' claim at the current spare space. A running merge lowers that space itself, so it was never revoked. A unit test found it. The space is now divided as if no merge had written yet.
 
-The build of a secondary index has no size estimate and so no allocation. It stops at the watermark.
+The build of a secondary index has no size estimate. It has the lowest priority, and after a revocation asks for a quarter more than it had written.
+At first it had no allocation, which [a test](test-of-disk-space-and-placement.md) showed to be harmful.
 
 ## Results
 
