@@ -15,7 +15,7 @@ import (
 
 const (
 	enablingVariable = "SYNCSET_MUTATION_TESTS"
-	// maxSeedCount bounds the search. It ends at the first failed seed.
+	// maxSeedCount bounds the search. It ends at the first safety violation.
 	maxSeedCount = 60_000
 )
 
@@ -89,7 +89,7 @@ func TestMutationsAreDetected(t *testing.T) {
 				selection = "^TestScenarios$/^" + m.scenario + "$"
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m.patches),
-				"../simulation", "-run", selection, "-seed-count", strconv.Itoa(maxSeedCount), "-max-failures", "3", "-ignore-output",
+				"../simulation", "-run", selection, "-seed-count", strconv.Itoa(maxSeedCount), "-failure-pattern", safetyViolationPattern.String(), "-ignore-output",
 				"-seed-step", strconv.Itoa(max(1, m.seedStep)),
 			).CombinedOutput()
 			violation := safetyViolationPattern.Find(output)

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -20,6 +21,7 @@ var (
 	seedCount       = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
 	seedStep        = flag.Uint64("seed-step", 1, "distance between the seeds of TestSeeds; with 3, every seed has gateways")
 	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	failurePattern  = flag.String("failure-pattern", "", "regular expression that a failure must match to count toward -max-failures")
 	replayedSeed    = flag.Int64("seed", -1, "seed that TestReplay runs with a trace on standard output")
 )
 
@@ -75,6 +77,7 @@ func TestSeeds(t *testing.T) {
 		failureCount int
 		totals       = map[string]int{}
 	)
+	countedFailurePattern := regexp.MustCompile(*failurePattern)
 	runNextSeed := func() bool {
 		offset := startedCount.Add(1) - 1
 		if offset >= *seedCount {
@@ -88,7 +91,9 @@ func TestSeeds(t *testing.T) {
 			totals[name] += count
 		}
 		if err != nil {
-			failureCount++
+			if countedFailurePattern.MatchString(err.Error()) {
+				failureCount++
+			}
 			t.Errorf("seed %d: %v\nreplay: go test ./tests/simulation -run TestReplay -seed %[1]d", seed, err)
 		}
 		return failureCount < *maxFailureCount
