@@ -25,8 +25,7 @@ const (
 	// MaxBucketCount and maxBucketKeysSize bound the distinct values that all aggregations count, and the buckets that they return.
 	MaxBucketCount    = 65_535
 	maxBucketKeysSize = 4 << 20
-	// maxSortKeySize bounds the encoded sort values of one hit, and maxSortKeysSize those of all hits.
-	maxSortKeySize  = 32 << 10
+	// maxSortKeysSize bounds the encoded sort values of all hits.
 	maxSortKeysSize = 8 << 20
 )
 

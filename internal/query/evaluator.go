@@ -125,7 +125,7 @@ func (e *evaluator) appendSortValues(key []byte) []byte {
 		} else if len(values) > 0 {
 			value = values[0]
 		}
-		key = appendSortComponent(key, clause, value[:min(len(value), maxSortKeySize)]) // A key with a cut value exceeds the limit too.
+		key = appendSortComponent(key, clause, value)
 	}
 	e.RemainingWork -= len(key)
 	return key

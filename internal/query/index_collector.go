@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/query/fields"
@@ -19,6 +20,8 @@ const (
 	postingWork     = 64
 	currentWork     = 128
 	loadWork        = 4 << 10
+	// hashProbeWork is that of testing one value against a postings.ValueFilter.
+	hashProbeWork = 4
 	// paceWork separates two calls of IndexCollector.Pace.
 	paceWork = 32 << 10
 )
@@ -241,6 +244,10 @@ func (c *IndexCollector) addPosting(key, value []byte) error {
 			return nil
 		}
 		c.visitedSeqNos[p.SeqNo] = true
+	} else if p.Flags&postings.FlagOverflows != 0 && c.scan.equalityCount > 0 {
+		if c.evaluator.RemainingWork -= hashProbeWork * len(c.scan.firstHashes); !slices.ContainsFunc(c.scan.firstHashes, p.FirstValues.MayContain) {
+			return nil
+		}
 	}
 	isCovered, document := c.scan.isCovering && p.Flags&(postings.FlagHasSiblings|postings.FlagOverflows) == 0, p.BuildDocument()
 	if isCovered {

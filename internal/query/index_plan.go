@@ -30,6 +30,8 @@ type IndexScan struct {
 	prefixes      [][]byte
 	equalityCount int
 	ranges        []componentRange
+	// firstHashes has the postings.HashValue of each value that prefixes have for the first field.
+	firstHashes []uint64
 	// singleValueRanges replaces ranges for documents with at most one value in that component.
 	singleValueRanges []componentRange
 	// hasCondition is set if the filter restricts that component, and isOrdered if it is also the first of the sort key.
@@ -93,6 +95,9 @@ func planIndexScan(compiled *plan.Plan, planFields []fields.Field, definition *p
 		values := selectFewestValues(conditions)
 		if s.equalityCount == fieldCount || values == nil || len(values)*len(s.prefixes) > maxPrefixCount {
 			break
+		}
+		for i := 0; i < len(values) && s.equalityCount == 0; i++ {
+			s.firstHashes = append(s.firstHashes, postings.HashValue(values[i]))
 		}
 		var extended [][]byte
 		for _, prefix := range s.prefixes {

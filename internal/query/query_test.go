@@ -95,15 +95,32 @@ func TestLimitsAreRefused(t *testing.T) {
 		{`{"aggs":{` + joinElements(query.MaxAggregationCount+1, func(i int) string { return fmt.Sprintf(`"%d":%s`, i, terms) }) + `}}`, `{}`, "8 aggregations"},
 		{`{"aggs":{"a":` + terms + `}}`, manyValues, "65535 buckets"},
 		{`{"aggs":{"a":{"date_histogram":{"field":"stop.time","fixed_interval":"1ms"}}}}`, `{"stop.time":[-9223372036854775808,9223372036854775807]}`, "65535 buckets"},
-		{`{"query":` + term + `}`, `{"count":[` + joinElements(fields.MaxValueCount+1, formatNumber) + `]}`, "100000 values"},
+		{`{"query":` + term + `}`, `{"count":[` + repeatText(protocol.MaxSourceSize/2-10, "1") + `]}`, ""},
 		{`{"query":{"bool":{"should":[` + repeatText(1000, term) + `]}}}`, manyValues, "work limit"},
 		{`{"sort":["stop.time"]}`, `{"stop.time":[` + joinElements(20_000, func(i int) string { return fmt.Sprintf(`"2026-01-07T14:15Mars/X%d"`, i) }) + `]}`, "work limit"},
-		{`{"sort":["tag.raw"]}`, `{"tag":"` + strings.Repeat("x", 40_000) + `"}`, "sort values"},
+		{`{"sort":["tag.raw"]}`, `{"tag":"` + strings.Repeat("x", 40_000) + `"}`, ""},
 	} {
 		_, err := executeSearch(referenceMappings, test.body, []referenceDocument{{index: "x", routing: "P1", id: "1", source: test.source}}, 10)
 		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("%.80s: err=%.200v, expected %q", test.body, err, test.expectedError)
 		}
+	}
+}
+
+func TestMemoryOfSortValuesAndFieldValuesIsBounded(t *testing.T) {
+	documents := make([]referenceDocument, 300)
+	for i := range documents {
+		documents[i] = referenceDocument{index: "x", routing: "P1", id: fmt.Sprint(i), source: `{"tag":"` + strings.Repeat("x", fields.MaxKeywordSize) + `"}`}
+	}
+	if _, err := executeSearch(referenceMappings, `{"sort":["tag.raw"]}`, documents, len(documents)); !strings.Contains(fmt.Sprint(err), "sort values") {
+		t.Errorf("err=%v, expected a refusal of the sort values", err)
+	}
+	const fieldCount = 8
+	mappings := `{"properties":{"tag":{"type":"text","fields":{` + joinElements(fieldCount, func(i int) string { return fmt.Sprintf(`"%d":{"type":"keyword"}`, i) }) + `}}}}`
+	documents[0].source = `{"tag":[` + joinElements(500, func(int) string { return `"` + strings.Repeat("x", 30_000) + `"` }) + `]}`
+	body := `{"sort":[` + joinElements(fieldCount, func(i int) string { return fmt.Sprintf(`"tag.%d"`, i) }) + `]}`
+	if _, err := executeSearch(mappings, body, documents[:1], 1); !strings.Contains(fmt.Sprint(err), "query fewer fields") {
+		t.Errorf("err=%v, expected a refusal of the document's values", err)
 	}
 }
 

@@ -8,8 +8,7 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-var errSortKeysTooLarge = fmt.Errorf("the sort values and ids exceed %d bytes for one hit or %d bytes for all; request fewer hits, or sort by shorter fields",
-	maxSortKeySize, maxSortKeysSize)
+var errSortKeysTooLarge = fmt.Errorf("the sort values and ids of all hits exceed %d bytes; request fewer hits, or sort by shorter fields", maxSortKeysSize)
 
 // Hit is a match and its position in the order of hits.
 type Hit struct {
@@ -33,9 +32,6 @@ func (t *topHits) isCandidate(sortKey []byte) bool {
 }
 
 func (t *topHits) addHit(hit Hit) error {
-	if len(hit.SortKey) > maxSortKeySize {
-		return errSortKeysTooLarge
-	}
 	t.hits, t.keysSize = append(t.hits, hit), t.keysSize+len(hit.SortKey)
 	if len(t.hits) >= 2*t.limit || t.keysSize > 2*maxSortKeysSize {
 		return t.truncateHits()

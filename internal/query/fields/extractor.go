@@ -19,29 +19,31 @@ import (
 const (
 	// MaxFieldCount bounds the fields of an Extractor.
 	MaxFieldCount = 64
-	// MaxValueCount and maxValuesSize bound the values that it extracts from one document.
+	// MaxValueCount bounds the values of one field in a document. With more, all of them are malformed. That does not
+	// depend on the Extractor's other fields, so postings and queries agree on it.
 	MaxValueCount = 100_000
-	maxValuesSize = 2 * protocol.MaxSourceSize
+	// maxValuesSize bounds the memory of one document's values, which takes about 20 full fields to reach.
+	maxValuesSize, valueOverheadSize = 4 * protocol.MaxSourceSize, 24
 	// The work of converting one value or trying one date format, in the bytes of JSON that take as long to scan.
 	valueWork = 32
 	dateWork  = 256
 	// unknownZoneWork is that of failing to find a time zone.
 	unknownZoneWork = 32 << 10
-	// memberWork is that of comparing a member's name with one path.
+	// memberWork is that of comparing a member's name with one path, or of counting one value.
 	memberWork = 4
 )
 
 // The errors of Extract.
 var (
 	ErrWorkExhausted = errors.New("the work limit is exhausted")
-	ErrTooManyValues = fmt.Errorf("a document has more than %d values or %d bytes in the query's fields", MaxValueCount, maxValuesSize)
+	ErrTooManyValues = fmt.Errorf("a document's values in the query's fields take more than %d bytes; query fewer fields", maxValuesSize)
 )
 
 // Extractor reads the values of several fields in one pass over a document. It is not safe for concurrent use.
 type Extractor struct {
 	// Values has the sorted, distinct values of each field in the last document. They are valid until the next Extract.
 	Values [][][]byte
-	// MalformedCount counts the values that were skipped because they do not fit their field's type.
+	// MalformedCount counts the values that were skipped because they do not fit their field's type or limits.
 	MalformedCount uint64
 	// RemainingWork decreases by about one for each scanned byte. Extract fails once it is negative.
 	RemainingWork int
@@ -51,6 +53,8 @@ type Extractor struct {
 	sourceFields uint64
 	buffer       []byte
 	valueCount   int
+	// fieldValueCounts, unless nil, makes visitValue count each field's values instead of converting them.
+	fieldValueCounts []int
 }
 
 // NewExtractor returns an Extractor for at most MaxFieldCount fields.
@@ -76,7 +80,8 @@ func (e *Extractor) Extract(document *protocol.Document) error {
 		}
 	}
 	if e.sourceFields != 0 {
-		e.visitValue(gjson.Parse(unsafe.String(unsafe.SliceData(document.Source), len(document.Source))), 0, e.sourceFields, 0)
+		root := gjson.Parse(unsafe.String(unsafe.SliceData(document.Source), len(document.Source)))
+		e.visitValue(root, 0, e.sourceFields&^e.findOversizedFields(root), 0)
 	}
 	for i, values := range e.Values {
 		if len(values) > 1 {
@@ -87,11 +92,28 @@ func (e *Extractor) Extract(document *protocol.Document) error {
 	return e.getError()
 }
 
+// findOversizedFields returns the bits of the fields with more than MaxValueCount values.
+func (e *Extractor) findOversizedFields(root gjson.Result) (oversized uint64) {
+	if len(root.Raw) < 2*MaxValueCount || strings.Count(root.Raw, ",") < MaxValueCount {
+		return 0
+	}
+	e.fieldValueCounts = make([]int, len(e.fields))
+	e.visitValue(root, 0, e.sourceFields, 0)
+	for i, count := range e.fieldValueCounts {
+		if count > MaxValueCount {
+			oversized |= 1 << i
+			e.MalformedCount += uint64(count)
+		}
+	}
+	e.fieldValueCounts = nil
+	return oversized
+}
+
 func (e *Extractor) getError() error {
 	switch {
 	case e.RemainingWork < 0:
 		return ErrWorkExhausted
-	case e.valueCount > MaxValueCount || len(e.buffer) > maxValuesSize:
+	case len(e.buffer)+valueOverheadSize*e.valueCount > maxValuesSize:
 		return ErrTooManyValues
 	}
 	return nil
@@ -141,6 +163,11 @@ func (e *Extractor) matchMember(name string, candidates uint64, pathOffset int) 
 }
 
 func (e *Extractor) addValue(fieldIndex int, value gjson.Result) {
+	if e.fieldValueCounts != nil {
+		e.fieldValueCounts[fieldIndex]++
+		e.RemainingWork -= memberWork
+		return
+	}
 	field, start := e.fields[fieldIndex], len(e.buffer)
 	if e.RemainingWork -= valueWork + len(value.Raw); field.Format != nil {
 		e.RemainingWork -= dateWork * field.Format.GetAlternativeCount()

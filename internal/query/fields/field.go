@@ -15,6 +15,9 @@ import (
 	"syncset/internal/query/plan"
 )
 
+// MaxKeywordSize is the longest keyword in bytes that OpenSearch accepts in a document. A longer one is malformed.
+const MaxKeywordSize = 32_766
+
 // Field converts the JSON values of one field.
 type Field struct {
 	*plan.Field
@@ -109,6 +112,8 @@ func (f Field) appendValue(output []byte, value gjson.Result) ([]byte, valueStat
 	case f.IsKeyword():
 		if f.IgnoreAbove != nil && len(text) > int(*f.IgnoreAbove) && countCodeUnits(text) > int(*f.IgnoreAbove) {
 			return output, statusAbsent
+		} else if len(text) > MaxKeywordSize {
+			return output, statusMalformed
 		}
 		return append(output, text...), statusPresent
 	case f.Type == plan.FieldType_FIELD_TYPE_BOOLEAN:

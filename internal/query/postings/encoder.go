@@ -55,7 +55,7 @@ func (e *Encoder) GetMalformedCount() uint64 {
 // EncodeDocument passes the postings of a live document to add, whose arguments are valid only during the call.
 // A definition's postings do not depend on the other definitions.
 func (e *Encoder) EncodeDocument(document *protocol.Document, add func(key, value []byte)) {
-	e.extractor.RemainingWork = baseWork + workPerByte*len(document.Source)
+	e.extractor.RemainingWork = getMaxWork(document)
 	isExtracted := e.extractor.Extract(document) == nil
 	if !isExtracted && len(e.definitions) > 1 {
 		for i := range e.definitions {
@@ -80,12 +80,29 @@ func (e *Encoder) EncodeDocument(document *protocol.Document, add func(key, valu
 		}
 		if e.value[0] = byte(flags); flags&FlagOverflows != 0 {
 			e.key = definition.ID.AppendOverflowPrefix(e.key[:0])
-			e.addCombinations(nil, add)
+			e.key = append(e.key, e.suffix...)
+			add(e.key, e.appendFirstValues(e.value, i, document, isExtracted))
 		} else {
 			e.key = definition.ID.AppendPrefix(e.key[:0])
 			e.addCombinations(e.fieldIndexes[i], add)
 		}
 	}
+}
+
+func getMaxWork(document *protocol.Document) int {
+	return baseWork + workPerByte*len(document.Source)
+}
+
+// appendFirstValues appends the ValueFilter of a definition's first field.
+func (e *Encoder) appendFirstValues(output []byte, definitionIndex int, document *protocol.Document, isExtracted bool) []byte {
+	if isExtracted {
+		return appendValueFilter(output, e.extractor.Values[e.fieldIndexes[definitionIndex][0]])
+	}
+	extractor := fields.NewExtractor(e.definitions[definitionIndex].Fields[:1], getMaxWork(document))
+	if extractor.Extract(document) != nil {
+		return output
+	}
+	return appendValueFilter(output, extractor.Values[0])
 }
 
 // classifyValues returns the flags that depend on the extracted values of one definition.

@@ -35,6 +35,8 @@ func TestStoredFormatIsUnchanged(t *testing.T) {
 
 func TestDocumentBeyondALimitOverflowsOnlyThatDefinition(t *testing.T) {
 	const overflow = "0002733100015031 09020304"
+	// Only the long value is in the first field.
+	filters := map[string]string{"long value": "000004040200000100000000", "many values": "0000000000000000", "extraction work": "0000000000000000"}
 	manyValues := make([]string, MaxPostingCount+1)
 	for i := range manyValues {
 		manyValues[i] = fmt.Sprint(i)
@@ -46,8 +48,8 @@ func TestDocumentBeyondALimitOverflowsOnlyThatDefinition(t *testing.T) {
 	} {
 		_, alone := encodeSource(t, `["weight"]`, `{`+member+`,"weight":1}`)
 		_, lines := encodeSource(t, `["depot,time","weight"]`, `{`+member+`,"weight":1}`)
-		if len(lines) != 2 || lines[0] != overflow || lines[1] != alone[0] || alone[0] == overflow {
-			t.Errorf("%s: the postings are %q, expected %q and %q", name, lines, overflow, alone)
+		if len(lines) != 2 || lines[0] != overflow+filters[name] || lines[1] != alone[0] || strings.HasPrefix(alone[0], overflow) {
+			t.Errorf("%s: the postings are %q, expected %q and %q", name, lines, overflow+filters[name], alone)
 		}
 	}
 }

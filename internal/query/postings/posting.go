@@ -11,7 +11,7 @@ import (
 
 // A posting's key is the prefix of its definition, one ascending component for each field, a component with the
 // document's id, and its routing value unless that equals the id. An overflow posting has tagOverflow in place of the
-// fields. The value is a byte of Flags and the uvarints term, seq_no and version.
+// fields. The value is a byte of Flags and the uvarints term, seq_no and version, and then an overflow posting's ValueFilter.
 const (
 	// PrefixSize is that of two zero bytes and an ID. To a table, they are an empty routing value, which no document has.
 	PrefixSize  = 10
@@ -28,7 +28,8 @@ const (
 	FlagHasSiblings
 	// FlagHasLastArray is set if it has several values in the definition's last field.
 	FlagHasLastArray
-	// FlagOverflows marks the only posting of a document whose values exceed a limit. Every query evaluates that document.
+	// FlagOverflows marks the only posting of a document whose values exceed a limit. A query evaluates that
+	// document unless the posting's ValueFilter excludes it.
 	FlagOverflows
 )
 
@@ -74,6 +75,8 @@ type Posting struct {
 	Components [][]byte
 	protocol.Position
 	Version uint64
+	// FirstValues is empty unless the posting overflows.
+	FirstValues ValueFilter
 
 	routing, documentKey, id []byte
 }
@@ -93,7 +96,7 @@ func (p *Posting) Decode(key, value []byte, fieldCount int) error {
 		component, remainder = fields.SplitComponent(remainder, false)
 		p.Components = append(p.Components, component)
 	}
-	if p.routing = remainder; input.HasFailed || fields.IsMissingComponent(p.Components[fieldCount]) {
+	if p.routing, p.FirstValues = remainder, input.Remaining; input.HasFailed || fields.IsMissingComponent(p.Components[fieldCount]) {
 		return ErrMalformed
 	}
 	return nil
