@@ -65,5 +65,3 @@ On 375 shards there, one pair of runs gave 51 µs for such a write without secon
 - A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
 - A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy.
 - The planner has no statistics, so the order of the entries decides among unrelated ones.
-- A document with more than 100,000 values in a search's fields fails every search that has to read it. The error names its id.
-- The simulator does not send these reads. Unit tests and `TestIndexedSearchesAreLinearizableThroughFaults` cover their confirmation.
