@@ -167,6 +167,9 @@ func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]in
 		if seed%feedSeedInterval == 0 {
 			w.runConsumers()
 		}
+		if seed%barrierReadSeedInterval == 0 {
+			w.runBarrierReads()
+		}
 		if seed%fenceSeedInterval == 0 && o.fork == forkNone {
 			w.runFenceChanges()
 		}
