@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,5 +110,33 @@ func TestIndexedScrollReturnsEachMatchOnce(t *testing.T) {
 	}
 	if actual := strings.Join(ids, ""); actual != `["6","4"]["5","2"]["3"]` {
 		t.Errorf("the pages are %s", actual)
+	}
+}
+
+// The clients' scan helpers send no sort, or _doc.
+func TestIndexedScrollInAnyOrderAppliesItsFilter(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", indexedByNumber)
+	for i := range 9 {
+		client.RequireStatus(201, fmt.Sprint("PUT /scans/_doc/", i), fmt.Sprintf(`{"number":%d}`, i%2))
+	}
+	for _, sort := range []string{"", `,"sort":["_doc"]`, `,"sort":["_doc","number"]`} {
+		for _, userAgent := range []string{"opensearch-py", "elasticdump"} {
+			for _, slicings := range [][]string{{""}, {`,"slice":{"id":0,"max":2}`, `,"slice":{"id":1,"max":2}`}} {
+				var ids []string
+				for _, slicing := range slicings {
+					page := client.RequireStatus(200, "POST /scans/_search?scroll=1m", `{"query":{"term":{"number":0}},"size":2`+sort+slicing+`}`, "User-Agent", userAgent)
+					for page.GetField("hits.hits.#").Int() > 0 {
+						for _, id := range page.GetField("hits.hits.#._id").Array() {
+							ids = append(ids, id.Str)
+						}
+						page = client.RequireStatus(200, "POST /_search/scroll", `{"scroll_id":`+page.GetField("_scroll_id").Raw+`}`, "User-Agent", userAgent)
+					}
+				}
+				if slices.Sort(ids); strings.Join(ids, " ") != "0 2 4 6 8" {
+					t.Errorf("sort=%q, userAgent=%s, %d slices: the scroll returned %v, expected the even ids", sort, userAgent, len(slicings), ids)
+				}
+			}
+		}
 	}
 }

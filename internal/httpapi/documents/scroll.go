@@ -55,8 +55,9 @@ type scroll struct {
 }
 
 // isInKeyOrder reports whether a scroll reads whole shards, for which a page in id order would scan them all.
+// Such a page applies no filter.
 func (s *search) isInKeyOrder() bool {
-	return s.routings == nil && s.ids == nil && (!s.isSorted || s.allowsAnyOrder)
+	return s.routings == nil && s.ids == nil && s.fieldQuery == nil && (!s.isSorted || s.allowsAnyOrder)
 }
 
 func validateScrollLifetime(text string) error {
