@@ -59,17 +59,23 @@ func IsWitnessFor(member *protocol.Copy, position protocol.Position) bool {
 	return member.VerifiedIncarnation != 0
 }
 
-// NeedsRepeatedAcceptance reports whether the primary has restarted after an acceptance of data loss, before another
-// member could become a witness. No promotion can succeed then.
-func (s *State) NeedsRepeatedAcceptance(shard *protocol.Shard) bool {
-	primary := shard.GetPrimary()
-	if len(shard.InSync) < 2 || shard.HistoryId != shard.PrimaryTerm || shard.IsRestoring || primary == nil || primary.IsDamaged ||
-		!s.IsNodeAlive(primary.NodeId) || s.IsCopyVerified(primary) {
-		return false
+// FindRestartedAcceptedCopy returns the member that an acceptance of data loss has verified, if its node has restarted before
+// another member could become a witness, and otherwise nil. No promotion can succeed then, and the operator must repeat the command.
+func (s *State) FindRestartedAcceptedCopy(shard *protocol.Shard) *protocol.Copy {
+	accepted := shard.GetPrimary()
+	if index := slices.IndexFunc(shard.InSync, (*protocol.Copy).GetIsLogCopy); index >= 0 && shard.PrimaryIncarnation == 0 {
+		accepted = shard.InSync[index] // See attachLogCopy.
 	}
-	return !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		return member != primary && (member.VerifiedIncarnation != 0 || member.MinCandidateTerm != 0)
-	})
+	if len(shard.InSync) < 2 || shard.HistoryId != shard.PrimaryTerm || shard.IsRestoring || accepted == nil || accepted.IsDamaged ||
+		!s.IsNodeAlive(accepted.NodeId) || s.IsCopyVerified(accepted) {
+		return nil
+	}
+	if slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return member != accepted && (member.VerifiedIncarnation != 0 || member.MinCandidateTerm != 0)
+	}) {
+		return nil
+	}
+	return accepted
 }
 
 // IsSealReplyCurrent reports whether the reply comes from an intact member or another sealable copy, at the shard's

@@ -145,13 +145,13 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	addReason("the disk of %s was replaced", func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsReplaced })
 	addReason("%s restarted, and its disk may be old, so a second in-sync copy must confirm its log",
 		func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
-			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated(monitor, member) && !member.IsPendingLogCopy() && (!member.IsLogCopy || !r.state.IsCopyVerified(member))
+			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated(monitor, member) && member.VerifiedIncarnation != 0 && (!member.IsLogCopy || !r.state.IsCopyVerified(member))
 		})
 	addReason("%s has only a log copy, from which a complete copy must continue", func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
 		return member.IsLogCopy && !member.IsPendingLogCopy()
 	})
 	addReason("%s has started on an outdated data directory; start it on the current one", isOutdated)
-	if r.state.NeedsRepeatedAcceptance(shard) {
+	if r.state.FindRestartedAcceptedCopy(shard) != nil {
 		return strings.Join(reasons, "; ") + "; no other copy has caught up since the data loss was accepted"
 	}
 	addReason("start %s", func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {

@@ -62,6 +62,25 @@ func TestStatusAdvisesRepeatingAnAcceptanceAfterARestart(t *testing.T) {
 	}
 }
 
+// The complete copy is on the log copy's node, and n2 has only the empty member that holds the term.
+func TestStatusAdvisesRepeatingAnAcceptanceAfterARestartOfItsLogCopy(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		Version: 1, LastShardId: 1, Nodes: []*protocol.Node{{Id: 1, Name: "n1", IsAlive: true, Incarnation: 5}, {Id: 2, Name: "n2", Incarnation: 1}},
+		Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+		Shards: []*protocol.Shard{{
+			Id: 1, PrimaryCopyId: 5, PrimaryTerm: 2, HistoryId: 2, LogStart: lineage.Lineage{Last: protocol.Position{Term: 1, SeqNo: 5}}.EncodeLogStart(),
+			InSync: []*protocol.Copy{{Id: 5, NodeId: 2}, {Id: 3, NodeId: 1, IsLogCopy: true, VerifiedIncarnation: 4}}, Recovering: []*protocol.Copy{{Id: 4, NodeId: 1}},
+		}},
+	})
+	problems := (&Status{}).findUnavailableShards(&cluster.Observation{State: state, HasLeader: true}, map[protocol.NodeID]*service.NodeReport{
+		1: {Copies: []service.CopyReport{{Shard: 1, Copy: 3, LastTerm: 1, LastSeqNo: 9}, {Shard: 1, Copy: 4, LastTerm: 1, LastSeqNo: 6}}},
+	})
+	const expected = "Repeat `syncset accept-data-loss --index scans --shard 0 --node n1`."
+	if len(problems) != 1 || problems[0].Remedy != expected || !strings.Contains(problems[0].Description, "n1 restarted") {
+		t.Errorf("problems=%v, expected the restart of n1 and the remedy %q", problems, expected)
+	}
+}
+
 // The primaries of all three shards are on n1, which is down. n2 has stale copies of the first two, and n3 has a member of the first.
 func TestStatusAdvisesOnlyAcceptedCommandsAndCoversEveryShard(t *testing.T) {
 	primary := func(id protocol.CopyID) *protocol.Copy { return &protocol.Copy{Id: id, NodeId: 1} }

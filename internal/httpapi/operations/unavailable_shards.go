@@ -30,10 +30,10 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		index := view.FindIndexByShard(shard.Id)
 		number := fmt.Sprint(shard.Id - index.FirstShardId)
 		target, isAccepted := chooseDataLossTarget(view, reports, shard, index.Name)
-		if isAccepted && view.NeedsRepeatedAcceptance(shard) && len(problems) < maxNamedShardCount {
+		if restarted := view.FindRestartedAcceptedCopy(shard); isAccepted && restarted != nil && len(problems) < maxNamedShardCount {
 			problems = append(problems, Problem{
 				fmt.Sprintf("Shard %s/%s has no primary, because %s restarted after accept-data-loss, before another copy caught up.",
-					index.Name, number, view.Nodes[shard.GetPrimary().NodeId].Name),
+					index.Name, number, view.Nodes[restarted.NodeId].Name),
 				"Repeat " + target.formatCommand([]string{number}) + ".",
 			})
 			continue
