@@ -29,6 +29,15 @@ func (i *crashImage) newOptions(fileSystem vfs.FS) Options {
 	return options
 }
 
+func (i *crashImage) isWritingReusedSegment() bool {
+	logDirectory := directory{i.fileSystem, "/log"}
+	generations, _ := logDirectory.listGenerations(previousSuffix) // The first images have no directory.
+	return slices.ContainsFunc(generations, func(generation uint64) bool {
+		_, records, err := logDirectory.scanFile(generation, segmentSuffix)
+		return err == nil && len(records) > 0 && !hasEndRecord(records)
+	})
+}
+
 // crashRecorder takes a crash image before every operation that modifies the file system.
 type crashRecorder struct {
 	mutex   sync.Mutex
@@ -138,6 +147,9 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 				log.requireClose()
 			}
 			t.Logf("checking %d crash images", len(recorder.images))
+			if recorder.current.hasLazyMarker && !slices.ContainsFunc(recorder.images, func(image crashImage) bool { return image.isWritingReusedSegment() }) {
+				t.Error("no crash image has an open segment that was reused without a refill")
+			}
 			for index := range recorder.images {
 				recorder.images[index].checkRecovery(t)
 			}

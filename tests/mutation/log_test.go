@@ -28,6 +28,8 @@ var logMutations = map[string]struct {
 	"search past the batch's end":    {"TestCorruptLastBatchIsNeverCut", patch{logFillerSource, "+ max(batchSize, blockSize)", "+ max(batchSize, blockSize) + fillerWordSize"}},
 	"search only the first block":    {"TestTornLastBatchIsNoDamage", patch{logFillerSource, "+ max(batchSize, blockSize)", "+ blockSize"}},
 	"recycle without a refill":       {"TestRecycledSegmentWithoutFingerprintsIsRefilled", patch{"../wal/retention.go", "err := spare.growFile(capacity, pause)", "var err error; spare.capacity, spare.fingerprints = capacity, make(fingerprints, capacity/blockSize)"}},
+	"reuse an erased segment":        {"TestErasedSegmentIsRefilledDespiteItsFingerprints", patch{"../wal/retention.go", "!isErased && l.lazyMarker", "l.lazyMarker"}},
+	"forget a segment's growth":      {"TestRandomBatchesInReusedSegmentsSurviveFaults", patch{logWriterSource, "w.fingerprints.appendBlocks(buffer[:size])", "append(w.fingerprints, make(fingerprints, size/blockSize)...)"}},
 	"ignore the fingerprints":        {"TestTornLastBatchIsNoDamage", patch{logFillerSource, "|| previous.containsOldPart(", "|| false && previous.containsOldPart("}},
 	"ignore a tear in the header":    {"TestTornLastBatchIsNoDamage", patch{logFingerprintSource, "offset == startOffset &&", "false &&"}},
 	"trust an old first word":        {"TestCorruptLastBatchIsNeverCut", patch{logFingerprintSource, " && endsWithPadding(data[:offset+batchHeaderSize], generation)", ""}},
