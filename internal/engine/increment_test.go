@@ -42,12 +42,16 @@ func (e *testEngine) applyWithFlushes(t *testing.T, random *rand.Rand, copyID pr
 
 // transferIncrement delivers that fraction of an increment for rebuiltCopyID, and returns the delivered size.
 func transferIncrement(t *testing.T, sender, target *testEngine, fraction float64) (size int64, err error) {
-	requireNoError(t, target.StageLocalTables(rebuiltCopyID, skipThrottle))
-	inventory := target.GetInventory(rebuiltCopyID)
+	return transferIncrementTo(t, sender, target, rebuiltCopyID, fraction)
+}
+
+func transferIncrementTo(t *testing.T, sender, target *testEngine, copyID protocol.CopyID, fraction float64) (size int64, err error) {
+	requireNoError(t, target.StageLocalTables(copyID, skipThrottle))
+	inventory := target.GetInventory(copyID)
 	var increment bytes.Buffer
 	requireNoError(t, sender.WriteIncrement(sourceCopyID, inventory, &increment, skipThrottle))
 	size = int64(fraction * float64(increment.Len()))
-	_, err = target.InstallIncrement(rebuiltCopyID, inventory, io.MultiReader(io.LimitReader(&increment, size), iotest.ErrReader(io.ErrUnexpectedEOF)), skipThrottle)
+	_, err = target.InstallIncrement(copyID, inventory, io.MultiReader(io.LimitReader(&increment, size), iotest.ErrReader(io.ErrUnexpectedEOF)), skipThrottle)
 	return size, err
 }
 
