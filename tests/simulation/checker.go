@@ -283,7 +283,8 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 	requiredMembers := config.InSync
 	// A restoring primary defers applying what it has committed, so a replica can be first, under a configuration with later log copies.
 	others := slices.DeleteFunc(slices.Clone(requiredMembers), (*protocol.Copy).IsPendingLogCopy)
-	if stored.id != config.ResolveHandoff().PrimaryCopyId && entry.Term < config.PrimaryTerm && len(others) >= int(config.MinInSyncCopies) {
+	isRestored := c.world.options.maxRestoreDuration > 0
+	if isRestored && stored.id != config.ResolveHandoff().PrimaryCopyId && entry.Term < config.PrimaryTerm && len(others) >= int(config.MinInSyncCopies) {
 		requiredMembers = others
 	}
 	for _, member := range requiredMembers {
