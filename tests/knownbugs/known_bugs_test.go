@@ -62,9 +62,7 @@ func TestExpectedFailures(t *testing.T) {
 	if os.Getenv(enablingVariable) == "" || os.Geteuid() != 0 {
 		t.Skipf("set %s=1 and run as root, because each script gets its own namespaces", enablingVariable)
 	}
-	sourceDirectory, err := filepath.Abs("../..")
-	testutil.RequireNoError(t, err)
-	environment := append(os.Environ(), "SYNCSET="+testcluster.GetExecutable(t), "SYNCSET_SOURCE="+sourceDirectory)
+	environment := append(os.Environ(), "SYNCSET="+testcluster.GetExecutable(t))
 	for bug, path := range listScripts(t) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
