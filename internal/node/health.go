@@ -58,7 +58,9 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	isSyncOverdue := s.log.GetPendingSyncDuration()-s.getTransferTime() >= s.options.FailureTimeout
 	// A write that waits for a read requests no sync, so a hung disk may show only here.
 	workers, overdueTime := s.workers, now-int64(hangTimeoutFactor*s.options.FailureTimeout)
-	isReadOverdue := workers.coldLookups.hasTaskSince(overdueTime) || workers.coldReads.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
+	// A read with RWF_NOWAIT in points can block too, while the kernel submits the read of the missing pages.
+	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.coldLookups.hasTaskSince(overdueTime) ||
+		workers.coldReads.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	// The other jobs may take any time, so they count only while a single read is overdue too.
 	isReadOverdue = isReadOverdue || s.health.reads.hasReadSince(overdueTime) &&
 		(workers.scans.hasTaskSince(overdueTime) || workers.feedLogReads.hasTaskSince(overdueTime) ||

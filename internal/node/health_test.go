@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -69,6 +70,27 @@ func TestHungReadOfAnUnboundedJobStallsTheDisk(t *testing.T) {
 	}
 }
 
+// RWF_NOWAIT does not wait for data, but starts its read, which blocks if the device's queue is full or an extent is not cached.
+func TestHungBoundedJobStallsTheDisk(t *testing.T) {
+	s := &storage{
+		environment: newTestEnvironment(t), engine: &engine.Engine{}, log: &wal.Log{}, recovery: &recovery.Service{},
+		savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
+	}
+	s.options.FailureTimeout, s.workers = time.Millisecond, newWorkerPool(s.environment, nil, nil)
+	isStalled := func() bool { return s.getHealth(false).IsDiskStalled }
+	for name, queue := range map[string]*workQueue{"points": s.workers.points, "coldLookups": s.workers.coldLookups, "coldReads": s.workers.coldReads, "logReads": s.workers.logReads} {
+		jobContext, endJob := context.WithCancel(t.Context())
+		queue.executeJob = func(replication.Job) bool {
+			<-jobContext.Done()
+			return false
+		}
+		queue.submit(&replication.LookupJob{})
+		testutil.WaitUntil(t, name+" stalls the disk", isStalled)
+		endJob()
+		testutil.WaitUntil(t, name+" has recovered", func() bool { return !isStalled() })
+	}
+}
+
 func TestHungFlushIsOverdueUntilItEnds(t *testing.T) {
 	const memoryBudget = 1 << 20
 	var isHung, isSyncBlocked atomic.Bool
@@ -83,7 +105,7 @@ func TestHungFlushIsOverdueUntilItEnds(t *testing.T) {
 	defer opened.Close()
 	s := &storage{
 		environment: environment{options: &Options{}}, engine: opened, log: &wal.Log{}, recovery: &recovery.Service{},
-		workers: &workerPool{coldLookups: &workQueue{}, coldReads: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
+		workers: &workerPool{points: &workQueue{}, coldLookups: &workQueue{}, coldReads: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
 	}
 	// isStalledAfter scales FailureTimeout, so that the stall has lasted timeoutCount timeouts.
 	isStalledAfter := func(timeoutCount time.Duration) bool {

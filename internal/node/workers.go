@@ -43,7 +43,7 @@ type workerPool struct {
 	engine *engine.Engine
 	log    *wal.Log
 
-	// points never waits for the disk. It passes the jobs that would to coldLookups and coldReads, so that reads do not delay writes.
+	// points reads only cached data. It passes the other jobs to coldLookups and coldReads, so that reads do not delay writes.
 	points, coldLookups, coldReads      *workQueue
 	largeReads, scans, logReads, merges *workQueue
 	feedLogReads                        *workQueue
