@@ -31,6 +31,7 @@ func TestRepeatedAliasChangeIsRefusedOnlyAfterItsFence(t *testing.T) {
 			}})
 			requireField(t, client.RequireStatus(200, test.requestLine+"?timeout=500ms", test.body), "acknowledged", "false")
 			client.RequireStatus(503, test.requestLine+"?timeout=500ms", test.body)
+			client.RequireStatus(400, "PUT /new?timeout=500ms", "") // A creation without aliases repeats no change of them.
 			backend.SetFaults(apitest.Faults{})
 			client.RequireStatus(test.refusalStatus, test.requestLine, test.body)
 			if aliases := backend.GetState().Indices["old"].GetUnfencedAliases(); len(aliases) > 0 {

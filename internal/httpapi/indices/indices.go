@@ -33,15 +33,15 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 		return err
 	}
 	err = h.catalog.CreateIndex(state, name, definition, call.GetDeadline())
-	if err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
+	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
+		if !h.catalog.FenceAliases(catalog.ListAliasNames(definition.Aliases), call.GetDeadline()) {
+			return catalog.NewPendingFenceError(err)
+		}
+		return rest.ToError(err).AddDetail("index", name).AddDetail("index_uuid", h.catalog.GetState().Indices[name].GetUuid())
+	} else if err != nil {
 		return err
 	}
 	isAcknowledged := h.catalog.FenceAliases(append(catalog.ListAliasNames(h.catalog.GetOpenIndex(name).GetAliases()), name), call.GetDeadline())
-	if err != nil && !isAcknowledged {
-		return catalog.NewPendingFenceError(err)
-	} else if err != nil {
-		return rest.ToError(err).AddDetail("index", name).AddDetail("index_uuid", h.catalog.GetState().Indices[name].GetUuid())
-	}
 	_, areShardsActive := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
 		index := state.Indices[name]
 		if index == nil || requestedCount == 0 {
