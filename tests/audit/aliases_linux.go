@@ -5,17 +5,15 @@ import (
 	"slices"
 )
 
-// runAliasChanges swaps an alias and blocks indices during overlapping faults, or while a node returns with an old disk.
+// runAliasChanges swaps an alias and blocks indices during overlapping faults, a drain, or the return of an old disk.
 func (d *faultDriver) runAliasChanges() error {
 	// Before the upgrade is finalized, the cluster refuses aliases.
 	if d.previousBinary != "" && !d.hasFault(faultFinalizeUpgrade) {
 		return nil
 	}
 	return d.recordAliasLoad(func() error {
-		if d.random.IntN(4) == 0 {
-			return errors.Join(d.runOldDisk(roleNode), d.removeFaults())
-		}
-		return errors.Join(d.runOverlappingFaults(), d.removeFaults())
+		injectors := []func() error{d.runOverlappingFaults, d.runOverlappingFaults, d.runFaultsDuringDrain, func() error { return d.runOldDisk(roleNode) }}
+		return errors.Join(injectors[d.random.IntN(len(injectors))](), d.removeFaults())
 	})
 }
 
