@@ -33,6 +33,7 @@ const (
 var (
 	loadFraction     = flag.Float64("load-fraction", 1, "share of the slice's load in BenchmarkSlice")
 	phaseDuration    = flag.Duration("phase", 10*time.Second, "duration of each of its measurements and outages")
+	logRetentionSize = flag.String("log-retention-size", "2GiB", "that of the nodes; a catch-up from beyond it reads in key order")
 	standbyDirectory = flag.String("standby-directory", "", "directory on another device than the source's for the standby's data")
 )
 
@@ -166,7 +167,7 @@ func (s *sliceSites) measurePhase(name string) float64 {
 
 // measureCatchUp counts the start of the replicator, and the writes that arrive meanwhile.
 func (s *sliceSites) measureCatchUp(copiedEntryCount float64) {
-	startTime := time.Now()
+	startTime, sourceSeconds, standbySeconds := time.Now(), s.sumCPUSeconds(s.source.GetProcesses()...), s.sumCPUSeconds(s.standby.GetProcesses()...)
 	s.source.RequireNoError(s.replicator.Start())
 	for lagMs := int64(caughtUpLagMs); lagMs >= caughtUpLagMs; time.Sleep(100 * time.Millisecond) {
 		s.source.RequireNoError(s.replicator.TakeExitError())
@@ -178,7 +179,8 @@ func (s *sliceSites) measureCatchUp(copiedEntryCount float64) {
 		}
 	}
 	duration, entryCount := time.Since(startTime).Seconds(), s.countSourceEntries()-copiedEntryCount
-	fmt.Printf("catch-up: %.0f writes in %.1f s, %.0f/s\n", entryCount, duration, entryCount/duration)
+	fmt.Printf("catch-up: %.0f writes in %.1f s, %.0f/s; cores: source %.1f, standby %.1f, replicator %.1f\n", entryCount, duration, entryCount/duration,
+		(s.sumCPUSeconds(s.source.GetProcesses()...)-sourceSeconds)/duration, (s.sumCPUSeconds(s.standby.GetProcesses()...)-standbySeconds)/duration, s.sumCPUSeconds(s.replicator)/duration)
 }
 
 func (s *sliceSites) measureFailover(generators []*devcluster.Process, promoteArguments []string) {
@@ -218,38 +220,57 @@ func (s *sliceSites) measureFailover(generators []*devcluster.Process, promoteAr
 	}
 }
 
-// BenchmarkSlice replicates the slice's load over a distance of 80 ms, and then loses the source. Phases without and with
-// the replicator alternate, and each outage is followed by a catch-up.
-func BenchmarkSlice(b *testing.B) {
-	options := devcluster.Options{NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--memory-budget=2GiB"}}
+// startLoadedSites replicates the slice's load over a distance of 80 ms.
+func startLoadedSites(b *testing.B) (s *sliceSites, generators []*devcluster.Process, standbyLogin client.Options) {
+	options := devcluster.Options{NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--memory-budget=2GiB", "--log-retention-size=" + *logRetentionSize}}
 	source, sourceLogin := startSecureSite(b, options)
 	if *standbyDirectory != "" {
 		options.DataDirectory = filepath.Join(*standbyDirectory, fmt.Sprint("standby-", os.Getpid()))
 		b.Cleanup(func() { _ = os.RemoveAll(options.DataDirectory) })
 	}
 	standby, standbyLogin := startSecureSite(b, options)
-	s := &sliceSites{b: b, source: source, standby: standby, sourceClient: source.RequireClient(), targetClient: standby.RequireClient()}
+	s = &sliceSites{b: b, source: source, standby: standby, sourceClient: source.RequireClient(), targetClient: standby.RequireClient()}
 	s.replicateArguments = slices.Concat([]string{"replicate", "--index=scans", "--from", startDelayProxies(b, source, sliceRoundTripTime), "--to", joinURLs(standby)},
 		listLoginFlags("--from-", sourceLogin), listLoginFlags("--to-", standbyLogin))
 	s.replicator = s.newProcess("replicator", s.replicateArguments...)
 	source.RequireIndex("scans", sliceShardCount, 2)
 	s.measureCatchUp(0)
 
-	var generators []*devcluster.Process
 	for workload, rate := range map[string]float64{"--workload=peak --document-size=1500 --connections=2000": 36_000, "--workload=bulk --bulk-size=30 --document-size=1000 --connections=500": 800} {
 		arguments := fmt.Sprintf("bench --index=scans --duration=20m --skip-read-back --url=%s --rate=%.0f %s", joinURLs(source), rate**loadFraction, workload)
 		generators = append(generators, s.newProcess("generator", append(strings.Fields(arguments), listLoginFlags("--", sourceLogin)...)...))
 	}
 	source.RequireNoError(devcluster.StartAll(generators...))
+	return s, generators, standbyLogin
+}
+
+// BenchmarkCatchUp measures two catch-ups under load, each after an outage of the replicator.
+func BenchmarkCatchUp(b *testing.B) {
+	s, _, _ := startLoadedSites(b)
+	time.Sleep(2 * time.Second)
+	for range 2 {
+		s.measureOutage()
+	}
+}
+
+// measureOutage kills the replicator for a phase, and lets it catch up. It returns the result of measurePhase.
+func (s *sliceSites) measureOutage() float64 {
+	copiedEntryCount := s.countSourceEntries()
+	s.replicator.Kill()
+	cost := s.measurePhase("without")
+	s.measureCatchUp(copiedEntryCount)
+	return cost
+}
+
+// BenchmarkSlice alternates phases without and with the replicator, and then loses the source.
+func BenchmarkSlice(b *testing.B) {
+	s, generators, standbyLogin := startLoadedSites(b)
 	time.Sleep(*phaseDuration)
 	var costWith, costWithout float64
 	for range 2 {
-		copiedEntryCount := s.countSourceEntries()
-		s.replicator.Kill()
-		costWithout += s.measurePhase("without")
-		s.measureCatchUp(copiedEntryCount)
+		costWithout += s.measureOutage()
 		costWith += s.measurePhase("with")
 	}
 	fmt.Printf("the replicator adds %.1f%% to the source's CPU time per write\n", 100*(costWith/costWithout-1))
-	s.measureFailover(generators, append([]string{"promote-standby", "--index=scans", "--url", joinURLs(standby)}, listLoginFlags("--", standbyLogin)...))
+	s.measureFailover(generators, append([]string{"promote-standby", "--index=scans", "--url", joinURLs(s.standby)}, listLoginFlags("--", standbyLogin)...))
 }
