@@ -161,9 +161,12 @@ func (d directory) appendSpanEntries(entries []protocol.Entry, generation uint64
 	}
 	defer file.Close()
 	first, last := spans[0], spans[len(spans)-1]
-	if len(spans) > 1 && last.offset > first.offset {
-		// One sequential read replaces many small ones, and serves the other copies too.
-		_ = file.Prefetch(int64(first.offset), int64(last.offset+last.size-first.offset))
+	// The disk then reads all windows in parallel. Linux would cut one prefetch of the whole range to the device's read-ahead size.
+	for index, end := 1, first.offset+uint64(getWindowSize(spans)); index < len(spans); index++ {
+		if current := spans[index]; current.offset >= end {
+			size := getWindowSize(spans[index:])
+			_, end = file.Prefetch(int64(current.offset), int64(size)), current.offset+uint64(size)
+		}
 	}
 	var totalSize uint64
 	for _, current := range spans {
