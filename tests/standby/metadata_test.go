@@ -113,14 +113,28 @@ func TestTailIncludesTheUnsentChangesOfUsers(t *testing.T) {
 	waitForValue(t, east.Cluster, usersPath, namesQuery, `["admin","both","new","rotated"]`)
 }
 
+func TestReplicatorOfTheOtherDirectionDoesNotRestoreARevokedUser(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithUsers(t, "stolen")
+	west.RequireIndex("states", 1, 0)
+	startReplicator(t, west, east, "--index=states")
+	east.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/stolen", "")
+	west.promoteIndex(t, "scans")
+	west.putUser("later", "first-password", "write:scans")
+	waitForValue(t, east.Cluster, usersPath, `#(name=="later").name`, "later")
+	east.requireWriteStatus(t, "stolen", "first-password", http.StatusUnauthorized)
+	recoverTail(t, east, west)
+	west.requireWriteStatus(t, "stolen", "first-password", http.StatusUnauthorized)
+}
+
 // Neither change makes the replicator of "scans" store a user.
 func TestFailbackRevokesUsersThatWereRepeatedOrCopiedWithAnotherIndex(t *testing.T) {
 	t.Parallel()
-	east, west := startSitesWithUsers(t, "repeated")
+	east, west := startSitesWithUsers(t, "repeated", "unchanged")
 	east.RequireIndex("states", 1, 0)
 	east.putUser("later", "first-password", "write:scans")
 	replicator := startReplicator(t, east, west, "--index=states")
-	waitForValue(t, west.Cluster, usersPath, "#", "3")
+	waitForValue(t, west.Cluster, usersPath, "#", "4")
 	east.RequireStatus(http.StatusOK, http.MethodPut, usersPath+"/repeated", `{"grants":["write:scans"]}`)
 	east.RequireStatus(http.StatusOK, http.MethodPut, "/states/_settings", `{"retention":"90d"}`)
 	waitForValue(t, west.Cluster, "/states", "states.settings.index.retention", "90d")
@@ -132,6 +146,8 @@ func TestFailbackRevokesUsersThatWereRepeatedOrCopiedWithAnotherIndex(t *testing
 	}
 	east.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
 	startReplicator(t, west, east)
+	waitForValue(t, east.Cluster, usersPath, namesQuery, `["admin","unchanged"]`)
+	west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/unchanged", "") // The tail is still pending.
 	waitForValue(t, east.Cluster, usersPath, namesQuery, `["admin"]`)
 }
 

@@ -15,15 +15,29 @@ import (
 // Users belong to a cluster and not to an index, and the standby's cluster has users of its own. So each replicated user
 // names its owner, which alone changes and deletes it for as long as a standby index follows that cluster.
 
+// ListTailClusters returns SourceMetadata.tail_cluster_ids.
+func ListTailClusters(state *cluster.State) (ids []string) {
+	followers := state.ListFollowingIndices()
+	for _, index := range state.Indices {
+		if id := index.StandbyMetadata.GetSourceClusterId(); id != "" && followers[id] == "" && cluster.IsTailPending(index) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 // ExportUsers returns SourceMetadata.users. A long list of grants appears once.
 func ExportUsers(state *cluster.State) (exported []*protocol.User) {
+	tailClusterIDs := ListTailClusters(state)
 	followers, users := state.ListFollowingIndices(), make([]*protocol.User, 0, len(state.Users))
 	for _, name := range slices.Sorted(maps.Keys(state.Users)) {
 		users = append(users, state.Users[name])
 	}
 	for stored, sharing := range state.IterateGrantLists(slices.Values(users)) {
 		user := copyWithOwner(stored, stored.SourceClusterId)
-		if user.ChangeVersion, user.CreationVersion = stored.ChangeVersion, stored.CreationVersion; followers[user.SourceClusterId] == "" {
+		user.ChangeVersion, user.CreationVersion = stored.ChangeVersion, stored.CreationVersion
+		if followers[user.SourceClusterId] == "" && !slices.Contains(tailClusterIDs, user.SourceClusterId) {
 			user.SourceClusterId = ""
 		}
 		if sharing != nil {
@@ -62,7 +76,8 @@ func PlanUsers(state *cluster.State, index *protocol.Index, source *protocol.Sou
 	for _, offered := range source.Users {
 		isOffered[offered.Name] = true
 		switch own := state.Users[offered.Name]; {
-		case offered.SourceClusterId == state.ClusterID:
+		case offered.SourceClusterId == state.ClusterID && own == nil: // The source has not yet copied its deletion.
+		case offered.SourceClusterId == state.ClusterID && !slices.Contains(source.TailClusterIds, state.ClusterID):
 			// Two clusters that follow each other can take over an equal user at the same time. The lower id keeps it.
 			if own.GetSourceClusterId() == source.ClusterId && state.ClusterID < source.ClusterId {
 				plan.Users = append(plan.Users, copyWithOwner(own, ""))

@@ -87,7 +87,7 @@ func (c *metadataCache) describeIndex(state *cluster.State, index *protocol.Inde
 		source.FormerSource = index.StandbyMetadata
 	}
 	if hasUsers {
-		source.Users = standby.ExportUsers(state)
+		source.Users, source.TailClusterIds = standby.ExportUsers(state), standby.ListTailClusters(state)
 	}
 	content, _ := proto.MarshalOptions{Deterministic: true}.Marshal(source) // The state's strings are valid UTF-8.
 	digest := sha256.Sum256(content)
