@@ -10,7 +10,7 @@ scenarios=(stuttering-node slow-node)
 run_trial() {
   local scenario=$1 cluster=$2 report name
   report=$(taskset -c "$((cluster * cpu_count))-$(((cluster + 1) * cpu_count - 1))" "$syncset" scenario "$scenario" --rate "$rate" \
-    --connections $((100 + rate / 20)) --gateways 1 --port $((21000 + 60 * cluster)) --warm-up 2s --baseline 3s --duration 7s --svg '' 2>&1 | tail -n 1) || true
+    --connections $((100 + rate / 20)) --gateways 1 --warm-up 2s --baseline 3s --duration 7s --svg '' 2>&1 | tail -n 1) || true
   local line="$scenario $rate"
   for name in passed first_node_slow_ms first_removal_ms settled_writes_p99_before_ms settled_writes_p99_during_ms; do
     line+=" $(grep -oP "\"$name\":\K[^,}]+" <<<"$report" || echo -)"
