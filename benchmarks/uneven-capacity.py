@@ -20,6 +20,8 @@ from pathlib import Path
 
 MEAN_STEAL_FRACTIONS = {"node0": 0.6, "node1": 0.5, "node2": 0.5, "node4": 0.4, "node6": 0.35, "node8": 0.3}
 MEAN_PERIOD_SECONDS = 0.07
+# The steal ends before the rack returns, since the scenario then waits for green health.
+STEAL_SECONDS = 78
 
 
 def find_node_process(parent_id: int, name: str) -> int:
@@ -32,12 +34,13 @@ def find_node_process(parent_id: int, name: str) -> int:
 
 
 def steal_time(parent_id: int, name: str) -> None:
-    """Pauses the node until its process exits."""
+    """Pauses the node for STEAL_SECONDS, or until its process exits."""
     process = os.pidfd_open(find_node_process(parent_id, name))
     generator, mean = random.Random(name), MEAN_STEAL_FRACTIONS[name]
     fraction = mean
+    end_time = time.monotonic() + STEAL_SECONDS
     try:
-        while True:
+        while time.monotonic() < end_time:
             fraction = min(max(0, fraction + (mean - fraction) / 200 + generator.gauss(0, 0.012)), 0.7)
             period = MEAN_PERIOD_SECONDS * generator.uniform(0.5, 1.5)
             signal.pidfd_send_signal(process, signal.SIGSTOP)
@@ -50,7 +53,7 @@ def steal_time(parent_id: int, name: str) -> None:
 
 def run_scenario(syncset: str, rate: str, port: str) -> None:
     with tempfile.TemporaryDirectory() as data_directory:
-        arguments = f"scenario rack-crash --nodes 12 --shards 360 --rate {rate} --port {port} --connections 1000 --gateways 1 --baseline 40s --duration 40s"
+        arguments = f"scenario rack-crash --nodes 12 --racks 3 --shards 360 --rate {rate} --port {port} --connections 1000 --gateways 1 --baseline 40s --duration 40s"
         scenario = subprocess.Popen([syncset, *arguments.split(), "--svg=", "--data-dir", data_directory], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
         time.sleep(4)
         for name in MEAN_STEAL_FRACTIONS:
@@ -58,7 +61,7 @@ def run_scenario(syncset: str, rate: str, port: str) -> None:
         report = json.loads(scenario.communicate()[0].splitlines()[-1])
         counts: collections.Counter[str] = collections.Counter()
         for log in Path(data_directory).rglob("controller*.log"):
-            for kind, count in re.findall(r'kind\W+(\w+)\W+count\W+(\d+)', log.read_text()):
+            for kind, count in re.findall(r"kind=(\w+) count=(\d+)", log.read_text()):
                 counts[kind] += int(count)
     print(dict(counts), {name: report[name] for name in ("passed", "p50_ms", "p99_ms", "longest_wait_ms", "errors", "lost")})
 

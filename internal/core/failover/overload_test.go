@@ -1,9 +1,11 @@
 package failover_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -94,4 +96,44 @@ func TestSaturatedSendersIncriminateNoPeer(t *testing.T) {
 		h.runFor(200 * time.Millisecond)
 	}
 	h.expectEntryCount(0)
+}
+
+func TestSlowRackHandsOffThePrimariesOfSmallIndices(t *testing.T) {
+	for shardCount := uint32(1); shardCount <= 16; shardCount++ {
+		for _, rack := range []string{"rack0", "rack1", "rack2"} {
+			h := newHarness(t, defaultOptions, 12, 3, shardCount)
+			lateNodes := h.listRack(rack)
+			for range 15 {
+				h.reportLinks(func(node, peer *modelNode) uint32 {
+					if slices.Contains(lateNodes, node) || slices.Contains(lateNodes, peer) {
+						return 500_000
+					}
+					return 1000
+				})
+				h.runFor(200 * time.Millisecond)
+			}
+			for _, late := range lateNodes {
+				if primaryCount := h.countPrimaries(late.id); primaryCount > 0 {
+					t.Errorf("shardCount=%d: slow node %d has %d primaries, expected 0", shardCount, late.id, primaryCount)
+				}
+			}
+		}
+	}
+}
+
+func TestSlowNodeBesideALostRackKeepsThePrimariesThatOthersLackRoomFor(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = time.Hour
+	h := newHarness(t, options, 6, 3, 120)
+	late := h.nodeList[0]
+	h.reportLateLinks(late, 0)
+	setSilent(true, h.listRack("rack2")...)
+	h.runFor(3 * time.Second)
+	for _, node := range h.nodeList {
+		if primaryCount := h.countPrimaries(node.id); primaryCount > 36 {
+			t.Errorf("node %d has %d primaries, expected at most 1.2 times the mean of 30", node.id, primaryCount)
+		}
+	}
+	h.submitChange(clustertest.BuildDrain(late.id, true))
+	h.runUntil(time.Second, "the draining node has no primaries", func() bool { return h.countPrimaries(late.id) == 0 })
 }

@@ -34,8 +34,9 @@ func (p *Planner) updatePrimaryLimit() {
 }
 
 // getPrimaryLimit returns how many of shardCount primaries a node may lead in order to relieve another one.
+// The additional one leaves room in an index with few shards, whose copies are on few nodes.
 func (p *Planner) getPrimaryLimit(shardCount int) int32 {
-	return int32(math.Ceil(p.maxPrimaryFraction * float64(shardCount)))
+	return int32(math.Ceil(p.maxPrimaryFraction*float64(shardCount))) + 1
 }
 
 func (p *Planner) getEffectiveCount(node *nodeEntry, primaryCount int32, shardCount int) int32 {
