@@ -55,7 +55,10 @@ func TestRecoverClusterUnderLoad(t *testing.T) {
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/_cluster/settings", `{"persistent":{"action.auto_create_index":"false"}}`)
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["daily-*"]}`)
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/_syncset/users/tracker", `{"password":"a long test password","grants":["read:scans"]}`)
-	c.RequireStatus(http.StatusOK, http.MethodPut, "/archive", `{"aliases":{"history":{}},"settings":{"number_of_shards":1,"blocks.write":true}}`)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/archive", `{"aliases":{"history":{}},"settings":{"number_of_shards":1}}`)
+	// Only an acknowledged write proves that each in-sync copy is on disk. The recovery refuses to run if one is missing.
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/history/_doc/0?timeout=60s", "{}")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/archive/_block/write?timeout=60s", "")
 	paths := []string{"/_cluster/settings", "/_alias", "/_index_template/daily", "/_syncset/users", "/_all/_settings"}
 	var expectedBodies []string
 	for _, path := range paths {
