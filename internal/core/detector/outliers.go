@@ -49,6 +49,8 @@ var (
 	exclusionRule = latencyRule{reportCount: 2, minShare: 0.25, factor: 1}
 	// keepUpRule finds that a node cannot take more load.
 	keepUpRule = latencyRule{reportCount: 8, minShare: 0.3, factor: 1}
+	// busyRule finds that a node is not late, but clearly slower than the baseline.
+	busyRule = latencyRule{reportCount: 8, minShare: 0.3, factor: 0.5}
 	// probationRules find that a slow node does not keep up yet.
 	probationRules = []latencyRule{
 		keepUpRule, stutterRule,

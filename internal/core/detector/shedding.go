@@ -13,6 +13,8 @@ const (
 	// The time between two decrements doubles with each increase. It starts again after stepIntervalWindow without one.
 	baseStepInterval, maxStepInterval = time.Second, 30 * time.Second
 	stepIntervalWindow                = 10 * time.Minute
+	// fastStepInterval applies to a node that is about as fast as the others.
+	fastStepInterval = 3 * time.Second
 	// settlingPeriod covers the handoffs, and the report that began before them.
 	settlingPeriod = 2 * linkmonitor.LatencyReportInterval
 	// minIncreaseInterval lets the reports show the effect of an increase.
@@ -23,9 +25,10 @@ const (
 // so only leading a few more shows that it can.
 type sheddingController struct {
 	// level is the node's placement.NodeCondition.ShedLevel.
-	level                  uint8
-	stepInterval           time.Duration
-	increaseTime, stepTime time.Duration
+	level        uint8
+	stepInterval time.Duration
+	// stepStartTime is when the level last changed, or the node last failed to keep up.
+	increaseTime, stepStartTime time.Duration
 	// isReturning is set from a decrement until the level is zero.
 	isReturning bool
 }
@@ -36,14 +39,12 @@ func (c *sheddingController) increaseLevel(now time.Duration, increment uint8) {
 	}
 	c.level = min(c.level+increment, placement.MaxShedLevel)
 	c.stepInterval = min(max(2*c.stepInterval, baseStepInterval), maxStepInterval)
-	c.increaseTime = now
-	c.postponeStep(now)
+	c.increaseTime, c.stepStartTime = now, now
 }
 
 func (c *sheddingController) lowerLevel(now time.Duration, decrement uint8) {
 	c.level -= decrement
-	c.isReturning = c.level > 0
-	c.postponeStep(now)
+	c.isReturning, c.stepStartTime = c.level > 0, now
 }
 
 // getEvidenceStartTime omits the reports about an earlier load, unless the node's lateness is new and may yet prove conclusive.
@@ -54,21 +55,18 @@ func (c *sheddingController) getEvidenceStartTime() time.Duration {
 	return 0
 }
 
-func (c *sheddingController) postponeStep(now time.Duration) {
-	c.stepTime = now + c.stepInterval
-}
-
 func (m *NodeMonitor) isShedding() bool {
 	return m.Status.IsUp && m.slowness.shedding.level > 0
 }
 
 // reviewShedding gives more primaries to a node that has kept up with its current ones.
 func (d *Detector) reviewShedding(monitor *NodeMonitor) {
-	switch c := &monitor.slowness.shedding; {
+	c := &monitor.slowness.shedding
+	switch elapsed := d.now - c.stepStartTime; {
 	case c.level == 0:
 	case d.findLateLinks(monitor, keepUpRule).satisfiesRule(keepUpRule):
-		c.postponeStep(d.now)
-	case d.now >= c.stepTime:
+		c.stepStartTime = d.now
+	case elapsed >= c.stepInterval, elapsed >= fastStepInterval && !d.findLateLinks(monitor, busyRule).satisfiesRule(busyRule):
 		c.lowerLevel(d.now, 1)
 	}
 }

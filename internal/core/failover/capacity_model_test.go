@@ -184,3 +184,18 @@ func TestReactionToUnevenCapacityIsStableAndHelps(t *testing.T) {
 		})
 	}
 }
+
+func TestPrimariesReturnSoonAfterTheCapacity(t *testing.T) {
+	t.Parallel()
+	m := newCapacityModel(t, 0, 5, 4.6, 4.2, 4, 3.8, 3.5)
+	m.runPhase(2*time.Minute, true)
+	for _, machine := range m.machines {
+		*machine = modelMachine{}
+	}
+	m.runPhase(75*time.Second, true)
+	for _, node := range m.nodeList {
+		if primaryCount := m.countPrimaries(node.id); primaryCount < modelShardCount/modelNodeCount-2 {
+			t.Errorf("node %d has %d primaries 75 s after the steal has ended, expected about %d", node.id, primaryCount, modelShardCount/modelNodeCount)
+		}
+	}
+}
