@@ -13,7 +13,7 @@ This changes how [the scheduler](fair-scheduler.md) judges its own limit. The fi
 ## Design
 
 - The first cut is always a halving, since the effect of a smaller one is within the noise. It is kept only if 80% of the throughput remain.
-- While the limit is on, it is halved again every 10 s, at the same time on all processes. That is free at a saturated bottleneck, and otherwise shows that the target is too low.
+- While the limit is on, it is halved again every 10 s, at the same time on all processes. That may take it below its minimum. That is free at a saturated bottleneck, and otherwise shows that the target is too low.
 - A successful halving is followed by the next at once, so a raised target falls in one series.
 - While the limit is off and the latency is that of the last useless halving, the interval is 80 s. Once the latency is lower, it is 1.25 s.
 - A halving that one process reaches by smaller cuts keeps the old threshold, and a process that congestion has left a quarter of its limit raises its target.

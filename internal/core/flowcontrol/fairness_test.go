@@ -51,6 +51,8 @@ type clusterModel struct {
 	// Each attempt in flight adds delayPerAttempt to the delay, without lowering the capacity.
 	delayPerAttempt time.Duration
 	inFlightCount   int
+	// getJitter, if set, returns a further delay for each attempt.
+	getJitter func() time.Duration
 	// idleTime is when the server has executed all attempts so far.
 	idleTime time.Duration
 	replies  map[time.Duration][]*Credit
@@ -81,6 +83,9 @@ func (m *clusterModel) GrantCredit(credit *Credit) {
 		m.idleTime = max(m.idleTime, m.now) + time.Duration(credit.Owner.(*clusterRequest).group.operationCount)*m.operationTime
 		m.inFlightCount++
 		replyTime := (m.idleTime + m.delay + time.Duration(m.inFlightCount)*m.delayPerAttempt).Truncate(step)
+		if m.getJitter != nil {
+			replyTime += m.getJitter().Truncate(step)
+		}
 		m.replies[replyTime] = append(m.replies[replyTime], credit)
 	}
 }

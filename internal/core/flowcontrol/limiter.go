@@ -187,11 +187,12 @@ func (l *limiter) updateMinTarget(now time.Duration, period *periodSamples) {
 	l.target = max(l.target, l.minTarget)
 }
 
-// startProbe does nothing if the limit is too low to be halved.
+// startProbe may go below minLimit, which can cost throughput too. It does nothing if the limit is already there.
 func (l *limiter) startProbe(now time.Duration) {
-	if l.needsProbe = false; l.limit >= 2*l.minLimit {
+	if l.needsProbe = false; l.limit >= l.minLimit {
 		l.initialCost, l.stableLimit, l.isProbing = 0, 0, true
 		l.decreaseLimit(now, l.limit/2)
+		l.limit = l.initialCost / 2
 	}
 }
 

@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -48,5 +49,24 @@ func TestClassesShareASlowDiskAfterItsStalls(t *testing.T) {
 	t.Logf("singles=%+v, batches=%+v", singles, batches)
 	if min(singles.operationCount, batches.operationCount) < 10*diskCapacity*45/100 {
 		t.Errorf("singles=%+v and batches=%+v, expected 45%% of the capacity each", singles, batches)
+	}
+}
+
+// Each sender needs little more than the lowest limit, as one of many does. A stall turns the limit on, and about a third of
+// the attempts meet the target at any load, so the limit stays near its minimum.
+func TestLowestLimitIsProbedToo(t *testing.T) {
+	t.Parallel()
+	const singleRate, batchRate, secondCount = 1875, 31, 20
+	m, random := newClusterModel(newSingles(ClassWrite, singleRate, 0), newDepotBatches(batchRate, 0)), rand.New(rand.NewPCG(1, 2))
+	m.delay, m.operationTime = 45*step, 6*time.Second/clusterCapacity
+	m.getJitter = func() time.Duration { return time.Duration(random.ExpFloat64() * float64(15*step)) }
+	m.runPhase(time.Second)
+	m.idleTime = m.now + time.Second
+	m.runPhase(39 * time.Second)
+	m.runPhase(secondCount * time.Second)
+	singles, batches := m.getResult(0), m.getResult(1)
+	t.Logf("singles=%+v, batches=%+v", singles, batches)
+	if expectedCount := len(m.senders) * secondCount * (singleRate + 60*batchRate); singles.refusedCount > 0 || singles.operationCount+batches.operationCount < expectedCount*98/100 {
+		t.Errorf("singles=%+v and batches=%+v, expected no refusal and %d operations", singles, batches, expectedCount)
 	}
 }
