@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +16,7 @@ import (
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/query"
 	"syncset/internal/query/plan"
+	"syncset/internal/testutil"
 )
 
 const (
@@ -138,5 +141,41 @@ func TestIndexedScrollInAnyOrderAppliesItsFilter(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestFloodOfIndexedSearchesIsRefusedBeforeItsReads(t *testing.T) {
+	const searchCount, admittedCountPerSecond = 100, 4
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", indexedByNumber)
+	var mutex sync.Mutex
+	readCountsByRank, isUnblocked := map[uint64]int{}, make(chan struct{})
+	interceptIndexedReads(t, backend, func(_ *protocol.Request, received *plan.Plan) (uint64, *plan.Partial) {
+		mutex.Lock()
+		readCountsByRank[received.Rank]++
+		mutex.Unlock()
+		<-isUnblocked
+		return 0, &plan.Partial{}
+	})
+	startTime, statuses := time.Now(), make(chan int, searchCount)
+	for range searchCount {
+		go func() { statuses <- client.Send("POST /scans/_search?timeout=200ms", searchForSeven).Status }()
+	}
+	counts := map[int]int{}
+	testutil.WaitUntil(t, "each search is refused or blocked", func() bool {
+		for len(statuses) > 0 {
+			counts[<-statuses]++
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		return counts[429]+len(readCountsByRank) == searchCount
+	})
+	maxCount := admittedCountPerSecond * int(1+time.Since(startTime)/time.Second)
+	close(isUnblocked)
+	for range searchCount - counts[429] {
+		counts[<-statuses]++
+	}
+	if counts[200] > maxCount || counts[200] != len(readCountsByRank) || counts[200]+counts[429] != searchCount {
+		t.Errorf("the statuses are %v and the reads have %d ranks; expected at most %d searches, each with one rank, and 429 otherwise", counts, len(readCountsByRank), maxCount)
 	}
 }

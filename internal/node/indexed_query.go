@@ -57,8 +57,9 @@ func (r *indexedReader) startRead(job *replication.ReadJob) {
 }
 
 func (r *indexedReader) confirmShards(job *replication.ReadJob, startTime time.Duration) *replication.ReadScope {
-	numbers, ownShard := query.DecodeOtherShards(job.Read.Query.Encoded), r.engine.GetShard(job.Copy)
-	scope, index := &replication.ReadScope{Copies: []protocol.CopyID{job.Copy}, StartTime: startTime}, r.states.GetState().FindIndexByShard(ownShard)
+	numbers, rank := query.DecodeScope(job.Read.Query.Encoded)
+	ownShard := r.engine.GetShard(job.Copy)
+	scope, index := &replication.ReadScope{Copies: []protocol.CopyID{job.Copy}, Rank: rank, StartTime: startTime}, r.states.GetState().FindIndexByShard(ownShard)
 	if len(numbers) == 0 || index == nil {
 		scope.OmittedShardNumbers = numbers
 		return scope

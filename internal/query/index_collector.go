@@ -283,11 +283,11 @@ func (c *IndexCollector) setValues() {
 	}
 }
 
-// DecodeOtherShards returns the other_shard_numbers of a plan, or nil if that is malformed.
-func DecodeOtherShards(encodedPlan []byte) []uint32 {
+// DecodeScope returns the other_shard_numbers and the rank of a plan, or nothing if that is malformed.
+func DecodeScope(encodedPlan []byte) (otherShardNumbers []uint32, rank uint64) {
 	var decoded plan.Plan
 	if planDecoder.Unmarshal(encodedPlan, &decoded) != nil {
-		return nil
+		return nil, 0
 	}
-	return decoded.OtherShardNumbers
+	return decoded.OtherShardNumbers, decoded.Rank
 }

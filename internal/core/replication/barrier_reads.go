@@ -16,6 +16,8 @@ type ReadableCopy struct {
 type ReadScope struct {
 	Copies              []protocol.CopyID
 	OmittedShardNumbers []uint32
+	// Rank is the same on all nodes for one search. An overloaded node executes the lowest first.
+	Rank uint64
 	// StartTime is when the driver got the read, on its own clock.
 	StartTime time.Duration
 }

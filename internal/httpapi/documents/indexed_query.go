@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"slices"
 
@@ -49,6 +50,8 @@ type shardGroups struct {
 	// otherNumbers has the listed shards of each addressed one.
 	otherNumbers map[protocol.ShardID][]uint32
 	omitted      []shardRead
+	// rank is that of the plans.
+	rank uint64
 
 	// sharedCount, unless zero, is the number of matches that the shardCount shards must count together. Each read then
 	// counts only a little more than its share, and hasReachedShare is set once one has stopped there.
@@ -57,7 +60,7 @@ type shardGroups struct {
 }
 
 func (h *handlers) newShardGroups(q *fieldQuery, shardCount int) *shardGroups {
-	g := &shardGroups{catalog: h.catalog, otherNumbers: map[protocol.ShardID][]uint32{}, shardCount: uint64(shardCount)}
+	g := &shardGroups{catalog: h.catalog, otherNumbers: map[protocol.ShardID][]uint32{}, shardCount: uint64(shardCount), rank: rand.Uint64()}
 	if q.sufficientCount != nil && !q.hasUnevenMatches && len(q.compiled.Plan.Aggregations) == 0 {
 		g.sharedCount = *q.sufficientCount
 	}
@@ -119,13 +122,13 @@ func splitByPrimaryNode(state *cluster.State, reads []shardRead) (groups [][]sha
 	return groups
 }
 
-// extendPlan adds the other shards of a group, and their share of the count, to the plan of its read.
+// extendPlan adds the other shards of a group, their share of the count and the rank to the plan of its read.
 func (g *shardGroups) extendPlan(shared *protocol.QueryPlan, shard protocol.ShardID) *protocol.QueryPlan {
 	if g == nil {
 		return shared
 	}
 	// Concatenated messages decode as their union, with the last value of a scalar. This one has no field that can fail.
-	encoded, _ := proto.MarshalOptions{}.MarshalAppend(slices.Clip(shared.Encoded), &plan.Plan{OtherShardNumbers: g.otherNumbers[shard], SufficientCount: g.getShare(shard)})
+	encoded, _ := proto.MarshalOptions{}.MarshalAppend(slices.Clip(shared.Encoded), &plan.Plan{OtherShardNumbers: g.otherNumbers[shard], SufficientCount: g.getShare(shard), Rank: g.rank})
 	return &protocol.QueryPlan{Encoded: encoded}
 }
 

@@ -120,8 +120,10 @@ type Plan struct {
 	OtherShardNumbers []uint32 `protobuf:"varint,230,rep,packed,name=other_shard_numbers,json=otherShardNumbers,proto3" json:"other_shard_numbers,omitempty"`
 	// Such a read may stop counting once it has this many matches. Without it, the total is exact.
 	SufficientCount *uint64 `protobuf:"varint,231,opt,name=sufficient_count,json=sufficientCount,proto3,oneof" json:"sufficient_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A random number of the search. Overloaded nodes execute its large reads in this order, so that they agree.
+	Rank          uint64 `protobuf:"varint,355,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -199,6 +201,13 @@ func (x *Plan) GetOtherShardNumbers() []uint32 {
 func (x *Plan) GetSufficientCount() uint64 {
 	if x != nil && x.SufficientCount != nil {
 		return *x.SufficientCount
+	}
+	return 0
+}
+
+func (x *Plan) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
 	}
 	return 0
 }
@@ -834,7 +843,7 @@ var File_plan_proto protoreflect.FileDescriptor
 const file_plan_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"plan.proto\x12\rsyncset.query\"\xe6\x02\n" +
+	"plan.proto\x12\rsyncset.query\"\xfb\x02\n" +
 	"\x04Plan\x12,\n" +
 	"\x06fields\x18\x01 \x03(\v2\x14.syncset.query.FieldR\x06fields\x12-\n" +
 	"\x06filter\x18\x02 \x01(\v2\x15.syncset.query.FilterR\x06filter\x12-\n" +
@@ -842,7 +851,8 @@ const file_plan_proto_rawDesc = "" +
 	"\tafter_key\x18\x04 \x01(\fR\bafterKey\x12>\n" +
 	"\faggregations\x18\x05 \x03(\v2\x1a.syncset.query.AggregationR\faggregations\x12/\n" +
 	"\x13other_shard_numbers\x18\xe6\x01 \x03(\rR\x11otherShardNumbers\x12/\n" +
-	"\x10sufficient_count\x18\xe7\x01 \x01(\x04H\x00R\x0fsufficientCount\x88\x01\x01B\x13\n" +
+	"\x10sufficient_count\x18\xe7\x01 \x01(\x04H\x00R\x0fsufficientCount\x88\x01\x01\x12\x13\n" +
+	"\x04rank\x18\xe3\x02 \x01(\x04R\x04rankB\x13\n" +
 	"\x11_sufficient_count\"\x9a\x02\n" +
 	"\x05Field\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.syncset.query.FieldTypeR\x04type\x12\x12\n" +
