@@ -35,6 +35,11 @@ type aliasAction struct {
 }
 
 func (a *aliasAction) parseMembers(object gjson.Result) error {
+	for _, names := range [...][2]string{{"index", "indices"}, {"alias", "aliases"}} {
+		if object.Get(names[0]).Exists() && object.Get(names[1]).Exists() {
+			return rest.NewArgumentError("the alias action [%s] has [%s] and [%s], expected one of them", a.kind, names[0], names[1])
+		}
+	}
 	for key, value := range object.ForEach {
 		texts, areScalars := jsonvalue.GetScalarTexts(value)
 		switch name := key.Str; {
@@ -216,7 +221,7 @@ func (p *aliasPlan) applyAction(action *aliasAction) error {
 	hasMatch := action.kind != actionRemove
 	for _, index := range indices {
 		if time.Now().After(p.call.GetDeadline()) {
-			return rest.NewError(http.StatusServiceUnavailable, "timeout_exception", "the alias actions were not evaluated within the timeout; nothing was applied")
+			return errAliasTimeout
 		}
 		switch action.kind {
 		case actionAdd:
@@ -227,7 +232,11 @@ func (p *aliasPlan) applyAction(action *aliasAction) error {
 				}
 			}
 		case actionRemove:
-			hasMatch = p.removeAliases(index, action) || hasMatch
+			matches, err := selectAliases(index, action.aliases, p.call.GetDeadline())
+			if err != nil {
+				return err
+			}
+			hasMatch = p.removeAliases(index, action, catalog.ListAliasNames(matches)) || hasMatch
 		default:
 			if err := cmp.Or(catalog.RequireNames(p.state, expression, "index"), p.state.CheckDeletion(index)); err != nil {
 				return rest.NewArgumentError("%s", rest.ToError(err).Reason)
@@ -249,10 +258,9 @@ func (p *aliasPlan) getAliases(index *protocol.Index) []*protocol.Alias {
 	return slices.Clone(index.Aliases)
 }
 
-// removeAliases matches the aliases that index had before the request, as OpenSearch does. With must_exist=false and no such
-// match, it takes the action's terms as names, and so also removes what an earlier action has added.
-func (p *aliasPlan) removeAliases(index *protocol.Index, action *aliasAction) (hasMatch bool) {
-	names := catalog.ListAliasNames(selectAliases(index, action.aliases))
+// removeAliases removes names, the matches among the aliases that index had before the request, as OpenSearch does. With must_exist=false and
+// no match, it takes the action's terms as names, and so also removes what an earlier action has added.
+func (p *aliasPlan) removeAliases(index *protocol.Index, action *aliasAction, names []string) (hasMatch bool) {
 	isRequired := action.mustExist != nil && *action.mustExist
 	if len(names) == 0 && isRequired {
 		p.requiredAliases = action.aliases

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -14,6 +15,11 @@ import (
 
 // aliasResponseSize is charged to the memory budget for each alias of a response, beside its name.
 const aliasResponseSize = 400
+
+// maxUntimedMatchCount terms and aliases of an index are compared even after the deadline, so that timeout=0s works.
+const maxUntimedMatchCount = 100_000
+
+var errAliasTimeout = rest.NewError(http.StatusServiceUnavailable, "timeout_exception", "the aliases were not evaluated within the timeout; nothing was applied")
 
 func (h *handlers) newAliasRoutes(timeouts []string) []rest.Route {
 	changePaths, query := []string{"/{index}/_alias/{name}", "/{index}/_aliases/{name}"}, slices.Concat(timeouts, catalog.ExpansionParameters, []string{"local"})
@@ -37,16 +43,22 @@ func (h *handlers) newAliasRoutes(timeouts []string) []rest.Route {
 }
 
 // selectAliases returns the aliases of index that terms select: names, patterns, _all and -exclusions. No term selects all.
-func selectAliases(index *protocol.Index, terms []string) []*protocol.Alias {
-	return slices.DeleteFunc(slices.Clone(index.Aliases), func(alias *protocol.Alias) bool {
+func selectAliases(index *protocol.Index, terms []string, deadline time.Time) (selected []*protocol.Alias, err error) {
+	for i, alias := range index.Aliases {
+		if i*len(terms) > maxUntimedMatchCount && time.Now().After(deadline) {
+			return nil, errAliasTimeout
+		}
 		isSelected := len(terms) == 0
 		for _, term := range terms {
 			if pattern, isExclusion := strings.CutPrefix(term, "-"); term == "_all" || catalog.MatchPattern(pattern, alias.Name) {
 				isSelected = !isExclusion
 			}
 		}
-		return !isSelected
-	})
+		if isSelected {
+			selected = append(selected, alias)
+		}
+	}
+	return selected, nil
 }
 
 // listRequestedAliases returns the call's indices, each with only its name and the aliases that the call selects.
@@ -59,7 +71,11 @@ func (h *handlers) listRequestedAliases(call *rest.Call) ([]*protocol.Index, err
 	terms, size := rest.SplitList(call.GetVariable("name")), 0
 	indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return index.Deletion != nil })
 	for i, index := range indices {
-		indices[i] = &protocol.Index{Name: index.Name, Aliases: selectAliases(index, terms)}
+		aliases, err := selectAliases(index, terms, call.GetDeadline())
+		if err != nil {
+			return nil, err
+		}
+		indices[i] = &protocol.Index{Name: index.Name, Aliases: aliases}
 		for _, alias := range indices[i].Aliases {
 			size += aliasResponseSize + 4*(len(alias.Name)+len(index.Name))
 		}
