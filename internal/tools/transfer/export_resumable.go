@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,8 @@ type exportIdentity struct {
 // exportCursor is the content of an export's cursor file.
 type exportCursor struct {
 	Export exportIdentity `json:"export"`
+	// IndexUUIDs has the uuid of each index that the export has read, by its name.
+	IndexUUIDs map[string]string `json:"index_uuids"`
 	// Positions has the next _seq_no by "index uuid/shard number", for the first OutputSize bytes of the partial file.
 	Positions  map[string]int64 `json:"positions"`
 	OutputSize int64            `json:"output_size"`
@@ -102,7 +105,7 @@ func ExportResumable(ctx context.Context, options Options, outputPath, cursorPat
 			x.compressor, _ = gzip.NewWriterLevel(x.buffer, gzip.BestSpeed)
 		}
 		if err := x.exportShards(ctx, options); err != nil {
-			return 0, fmt.Errorf("the export is incomplete; repeat the command to continue it: %w", err)
+			return 0, fmt.Errorf("the export is incomplete, and the same command continues it once the cause is removed: %w", err)
 		}
 	}
 	if err := os.Rename(partialPath, outputPath); err != nil {
@@ -147,8 +150,8 @@ func (x *resumableExport) loadCursor(identity exportIdentity) error {
 	content, err := os.ReadFile(x.cursorPath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0:
-		x.cursor = exportCursor{Export: identity, Positions: map[string]int64{}}
-	case err != nil || json.Unmarshal(content, &x.cursor) != nil || x.cursor.Positions == nil || x.cursor.OutputSize < 0:
+		x.cursor = exportCursor{Export: identity, IndexUUIDs: map[string]string{}, Positions: map[string]int64{}}
+	case err != nil || json.Unmarshal(content, &x.cursor) != nil || x.cursor.Positions == nil || x.cursor.IndexUUIDs == nil || x.cursor.OutputSize < 0:
 		return errors.Join(fmt.Errorf("--cursor-file %s is not a readable cursor of an export", x.cursorPath), err)
 	case x.cursor.Export != identity:
 		return fmt.Errorf("--cursor-file %s belongs to the export %+v, expected %+v; give each export its own file", x.cursorPath, x.cursor.Export, identity)
@@ -165,6 +168,12 @@ func (x *resumableExport) exportShards(ctx context.Context, options Options) err
 	reader, err := newSliceReader(ctx, opened, options)
 	if err != nil {
 		return err
+	}
+	for _, index := range reader.indices {
+		if cmp.Or(x.cursor.IndexUUIDs[index.name], index.uuid) != index.uuid {
+			return newRecreationError(index.name)
+		}
+		x.cursor.IndexUUIDs[index.name] = index.uuid
 	}
 	bar := newProgressBar(options.Progress, 0, progressbar.OptionSetDescription("documents"))
 	defer bar.Close()
@@ -184,6 +193,9 @@ func (x *resumableExport) exportShards(ctx context.Context, options Options) err
 			}
 			x.cursor.Positions[key] = endOfShard
 		}
+	}
+	if err := reader.verifyIndices(ctx); err != nil {
+		return err
 	}
 	x.cursor.IsComplete = true
 	return x.saveCheckpoint()

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -87,4 +88,20 @@ func TestExportReadsTheRootCauseOfASearchFailure(t *testing.T) {
 	}
 	failures <- [2]string{"query_shard_exception", "failed to create query"}
 	requireErrorText(t, searchShard(), "failed to create query")
+}
+
+// The positions in one index mean nothing in another of the same name.
+func TestExportRefusesARecreatedIndex(t *testing.T) {
+	mock, options := startOpenSearchMock(t)
+	outputPath, cursorPath := filepath.Join(t.TempDir(), "scans.jsonl"), filepath.Join(t.TempDir(), "cursor")
+	mock.recreatesIndex.Store(true)
+	for range 2 {
+		_, err := ExportResumable(t.Context(), options, outputPath, cursorPath)
+		requireErrorText(t, err, "was recreated")
+		mock.recreatesIndex.Store(false)
+	}
+	mock.recreatesIndex.Store(true)
+	options.Slice = Slice{0, 1}
+	_, err := Export(t.Context(), options, io.Discard)
+	requireErrorText(t, err, "was recreated")
 }

@@ -91,8 +91,28 @@ func (s *session) fetchJSON(ctx context.Context, method, path string, body []byt
 	return result, err
 }
 
+func (s *session) fetchIndexSettings(ctx context.Context) (gjson.Result, error) {
+	return s.fetchJSON(ctx, http.MethodGet, "/"+s.escapedIndex+"/_settings/index.number_of_shards,index.uuid", nil)
+}
+
+func newRecreationError(indexName string) error {
+	return fmt.Errorf("index %s of OpenSearch was recreated meanwhile; start all slices again, without their cursor files", indexName)
+}
+
+// verifyIndices follows the last search, because searches name an index without its uuid.
+func (r *sliceReader) verifyIndices(ctx context.Context) error {
+	settings, err := r.fetchIndexSettings(ctx)
+	settingsByIndex := settings.Map()
+	for _, index := range r.indices {
+		if current, exists := settingsByIndex[index.name]; exists && current.Get("settings.index.uuid").Str != index.uuid {
+			return newRecreationError(index.name)
+		}
+	}
+	return err
+}
+
 func newSliceReader(ctx context.Context, opened *session, options Options) (*sliceReader, error) {
-	settings, err := opened.fetchJSON(ctx, http.MethodGet, "/"+opened.escapedIndex+"/_settings/index.number_of_shards,index.uuid", nil)
+	settings, err := opened.fetchIndexSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +218,7 @@ func (r *sliceReader) readAll(ctx context.Context, handleHits func([]gjson.Resul
 			}
 		}
 	}
-	return nil
+	return r.verifyIndices(ctx)
 }
 
 // readSlice calls handleLines with each page of options.Slice.

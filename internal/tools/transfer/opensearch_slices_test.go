@@ -34,6 +34,9 @@ const (
 type openSearchMock struct {
 	// remainingPageCount pages succeed, and later ones lack their shard.
 	remainingPageCount atomic.Int64
+	// While recreatesIndex is set, each search changes the index's uuid.
+	recreatesIndex atomic.Bool
+	uuid           atomic.Int64
 }
 
 func formatMockDocument(shard, seqNo int) string {
@@ -46,7 +49,7 @@ func (m *openSearchMock) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	var documents []string
 	switch path := request.URL.Path; {
 	case strings.Contains(path, "/_settings/"):
-		fmt.Fprintf(writer, `{"scans":{"settings":{"index":{"uuid":"u","number_of_shards":"%d"}}}}`, mockShardCount)
+		fmt.Fprintf(writer, `{"scans":{"settings":{"index":{"uuid":"u%d","number_of_shards":"%d"}}}}`, m.uuid.Load(), mockShardCount)
 	case strings.HasSuffix(path, "/_mget"):
 		for _, key := range body.Get("docs").Array() {
 			var shard, seqNo int
@@ -58,6 +61,9 @@ func (m *openSearchMock) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		}
 		fmt.Fprintf(writer, `{"docs":[%s]}`, strings.Join(documents, ","))
 	case strings.HasSuffix(path, "/_search"):
+		if m.recreatesIndex.Load() {
+			m.uuid.Add(1)
+		}
 		shard, _ := strconv.Atoi(strings.TrimPrefix(request.URL.Query().Get("preference"), "_shards:"))
 		for _, bounds := range body.Get("query.bool.filter|@reverse|0.bool.should.#.range._seq_no").Array() {
 			for seqNo := bounds.Get("gte").Int(); seqNo < bounds.Get("lt").Int() && len(documents) < int(body.Get("size").Int()); seqNo++ {
