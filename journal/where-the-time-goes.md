@@ -8,6 +8,8 @@ These were written before the runs.
    Do the stalls remain when each node has its own disk, and 2 ms to the other zones? Three nodes and two generators answer that, and rehearse the driver.
 2. At the full size of 24 nodes, 3,000 shards, 350,000 writes/s and 100,000 reads/s, a depot batch waits for the slowest of nearly all nodes, and a zone's loss promotes 1,000 primaries.
    Where does the time go then, and how far is each phase from the hardware's limit? One machine has a tenth of the necessary cores.
+3. The first run at that size collapsed through its handling of slow nodes, which has since been redesigned against a model. Does it stay stable on 24 real machines of varying speed, and what is the next limit?
+   The cascade needed many nodes that share shards, and three machines did not show it.
 
 ## The main job at full size
 
