@@ -64,7 +64,16 @@ func (s *Salvager) ReadSummary(copyID protocol.CopyID) (summary partition.Summar
 
 // VisitDocuments visits every readable version of the copy's documents and tombstones, in any order and in
 // quarantined tables too. The argument of visit is valid only during the call. The errors name what was skipped.
-func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.Document)) (err error) {
+func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.Document)) error {
+	return s.visitTables(copyID, func(name string) bool { return !strings.Contains(name, stagedInfix) }, visit)
+}
+
+// VisitStagedDocuments is VisitDocuments for the complete tables of an unfinished rebuild or restore.
+func (s *Salvager) VisitStagedDocuments(copyID protocol.CopyID, visit func(*protocol.Document)) error {
+	return s.visitTables(copyID, func(name string) bool { return strings.Contains(name, stagedInfix) && !strings.HasSuffix(name, partialSuffix) }, visit)
+}
+
+func (s *Salvager) visitTables(copyID protocol.CopyID, isSelected func(name string) bool, visit func(*protocol.Document)) (err error) {
 	visitRecord := func(key protocol.Key, value []byte) error {
 		if postings.IsPostingKey(key) {
 			return nil
@@ -89,7 +98,7 @@ func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.D
 	for _, directory := range directories {
 		names, listError := fileSystem.List(directory)
 		err = errors.Join(err, listError)
-		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) }) {
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) || !isSelected(name) }) {
 			switch path := fileSystem.PathJoin(directory, name); {
 			case strings.HasPrefix(name, fmt.Sprint(copyFilePrefix, copyID, "-")):
 				err = errors.Join(err, table.SalvageRecords(fileSystem, path, visitRecord))

@@ -15,7 +15,8 @@ import (
 
 // stagedNameFormat has the copy's id, a unique number, the table's hash and either completeSuffix or partialSuffix.
 const (
-	stagedNameFormat = copyFilePrefix + "%d-%d-staged-%x%s"
+	stagedNameFormat = copyFilePrefix + "%d-%d" + stagedInfix + "%x%s"
+	stagedInfix      = "-staged-"
 	completeSuffix   = tableSuffix
 	partialSuffix    = ".partial" + tableSuffix
 )

@@ -32,10 +32,12 @@ func (s *sorter) addCopies(dataDirectory string, shardID protocol.ShardID) error
 		}
 		tableError := tables.VisitDocuments(copyID, func(stored *protocol.Document) {
 			c.CommittedSeqNo = max(c.CommittedSeqNo, stored.SeqNo)
-			if !stored.IsLive || len(stored.Source) > 0 { // A table keeps no source of an expired document.
-				s.addRecord(stored)
-			}
+			s.addTableRecord(stored)
 		})
+		// Staged tables have no lineage, so no copy could show that it has deleted or expired their records. They stay unconfirmed.
+		if c.CommittedSeqNo == 0 {
+			tableError = errors.Join(tableError, tables.VisitStagedDocuments(copyID, s.addTableRecord))
+		}
 		// The log also retains flushed entries, which can replace those of a bad block.
 		entries, logError := wal.SalvageEntries(vfs.Default, logDirectory, copyID, 0)
 		for i := range entries {
@@ -48,12 +50,29 @@ func (s *sorter) addCopies(dataDirectory string, shardID protocol.ShardID) error
 			}
 		}
 		c.History, c.HasAllRecords = extendLineage(summary.GetLineage(), entries), hasAllTables && tableError == nil
+		raiseExpiryHorizon(&c, entries)
 		s.copies, s.skipped = append(s.copies, c), errors.Join(s.skipped, logError, tableError)
 	}
 	for _, copyID := range wal.ListLogCopies(vfs.Default, logDirectory, shardID) {
 		s.addLogCopy(logDirectory, copyID, saved)
 	}
 	return s.err
+}
+
+func (s *sorter) addTableRecord(stored *protocol.Document) {
+	if !stored.IsLive || len(stored.Source) > 0 { // A table keeps no source of an expired document.
+		s.addRecord(stored)
+	}
+}
+
+// raiseExpiryHorizon applies the committed expiries among entries. Unlike c.Summary, they need no earlier entry.
+func raiseExpiryHorizon(c *recordmerge.Copy, entries []protocol.Entry) {
+	for i := range entries {
+		entry := &entries[i]
+		if entry.Operation == protocol.OperationExpirePartitions && entry.SeqNo <= c.CommittedSeqNo && c.History.FindTerm(entry.SeqNo).Term == entry.Term {
+			c.Summary.ExpiryHorizon = max(c.Summary.ExpiryHorizon, entry.TargetSeqNo)
+		}
+	}
 }
 
 // addLogCopy adds the records of a copy without tables. saved is the node's record of the shard, or nil.
@@ -67,11 +86,12 @@ func (s *sorter) addLogCopy(logDirectory string, copyID protocol.CopyID, saved *
 			s.addRecord(new(entries[i].ToDocument()))
 		}
 	}
-	s.copies = append(s.copies, recordmerge.Copy{
+	c := recordmerge.Copy{
 		History: extendLineage(start, entries), CommittedSeqNo: max(start.Last.SeqNo, wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID)),
 		LastLossTerm: getLastLossTerm(saved), LastKnownTerm: saved.GetPrimaryTerm(),
-	})
-	s.skipped = errors.Join(s.skipped, logError)
+	}
+	raiseExpiryHorizon(&c, entries)
+	s.copies, s.skipped = append(s.copies, c), errors.Join(s.skipped, logError)
 }
 
 // getLastLossTerm returns recordmerge.Copy.LastLossTerm. saved may be nil.

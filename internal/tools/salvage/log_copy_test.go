@@ -34,3 +34,25 @@ func TestEntryThatAnUnverifiedPrimaryReplacedIsUnconfirmedBesideALogCopy(t *test
 	requireNoError(t, log.Close())
 	assertRecords(t, "+a -a? +b", deposed, logDirectory)
 }
+
+func TestDocumentsThatALogCopyHasExpiredAreOmitted(t *testing.T) {
+	entries := parseEntries("term1 +a +b expire +c expire")
+	const startSeqNo, committedSeqNo = 2, 5
+	logDirectory := createCopy(t, entries[:1], 1, &protocol.Shard{PrimaryTerm: 1})
+	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(logDirectory, "log")}, nil)
+	requireNoError(t, err)
+	log.CreateLogCopy(testShard, 2, lineage.Lineage{}.AppendEntries(entries[:startSeqNo]))
+	log.Append(testShard, 2, entries[startSeqNo:], committedSeqNo)
+	requireNoError(t, log.Close())
+	assertRecords(t, "+c", createCopy(t, entries[:startSeqNo], startSeqNo, &protocol.Shard{PrimaryTerm: 1}), logDirectory)
+}
+
+func TestExpiryAfterAGapInTheLogCounts(t *testing.T) {
+	entries := parseEntries("term1 +a +lost +b expire +c")
+	directory := createCopy(t, entries[:2], 2, &protocol.Shard{PrimaryTerm: 1})
+	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(directory, "log")}, nil)
+	requireNoError(t, err)
+	log.Append(testShard, 1, entries[3:], uint64(len(entries)))
+	requireNoError(t, log.Close())
+	assertRecords(t, "+c", directory)
+}

@@ -160,13 +160,15 @@ func createCopy(t *testing.T, entries []protocol.Entry, flushedCount int, saved 
 	return directory
 }
 
-// parseEntries numbers words such as "term2", "+id", "-id" and "purge".
+// parseEntries numbers words such as "term2", "+id", "-id", "purge" and "expire". The last two cover all earlier entries.
 func parseEntries(text string) (entries []protocol.Entry) {
 	var term uint64
 	for index, word := range strings.Fields(text) {
 		entry := protocol.Entry{Operation: protocol.OperationPurge, Version: uint64(index)}
 		if _, err := fmt.Sscanf(word, "term%d", &term); err == nil {
 			entry = protocol.NewNoop(protocol.TermID{byte(term)})
+		} else if word == "expire" {
+			entry = protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: uint64(index)}
 		} else if word[0] == '+' {
 			entry.Operation, entry.Key, entry.Source = protocol.OperationCreate, protocol.NewKey("", word[1:]), []byte("{}")
 		} else if word[0] == '-' {
