@@ -76,7 +76,7 @@ func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
 	for i := range records {
 		candidates[i] = s.findWitness(&records[i])
 	}
-	slices.SortStableFunc(candidates, compareCandidates)
+	slices.SortStableFunc(candidates, s.compareCandidates)
 	for i, c := range candidates {
 		isDuplicate := slices.ContainsFunc(candidates[:i], func(other candidate) bool { return s.isDuplicate(c, other) })
 		if isDuplicate || slices.ContainsFunc(candidates, func(other candidate) bool { return s.isOverwritten(c, other) }) {
@@ -102,8 +102,12 @@ func (s *Selector) findPurgeHorizon(copyIndex int) (horizon uint64) {
 	return horizon
 }
 
-func compareCandidates(a, b candidate) int {
+// compareCandidates prefers a copy with a lineage among equal committed records, because only the first of them is judged.
+func (s *Selector) compareCandidates(a, b candidate) int {
+	getLineageRank := func(c candidate) int { return min(len(s.copies[c.witnessIndex].History.Terms), 1) }
 	switch {
+	case a.isCommitted && b.isCommitted:
+		return cmp.Or(b.Compare(a.Position), cmp.Compare(getLineageRank(b), getLineageRank(a)))
 	case a.isCommitted == b.isCommitted:
 		return b.Compare(a.Position)
 	case a.isCommitted:

@@ -240,3 +240,15 @@ func TestEachHistoryThatChangedAKeyHasOneLine(t *testing.T) {
 	assertRecords(t, "-x +x", common, updated, deleted)
 	assertRecords(t, "-x +x", updated, deleted, createHistory("term1 +x term2 +x +x"))
 }
+
+func TestCopyWithoutManifestDefersToAnEqualRecordWithALineage(t *testing.T) {
+	entries := parseEntries("term1 +a expire +b")
+	withoutManifest, other := createCopy(t, entries[:2], 2, &protocol.Shard{}), createCopy(t, entries[:2], 2, &protocol.Shard{})
+	requireNoError(t, os.Remove(filepath.Join(withoutManifest, "engine", "copy1.manifest")))
+	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(other, "log")}, nil)
+	requireNoError(t, err)
+	log.Append(testShard, 1, entries[2:], uint64(len(entries)))
+	requireNoError(t, log.Close())
+	assertRecords(t, "+b", other, withoutManifest)
+	assertRecords(t, "+b", withoutManifest, other)
+}
