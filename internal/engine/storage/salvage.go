@@ -70,7 +70,9 @@ func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.D
 
 // VisitStagedDocuments is VisitDocuments for the complete tables of an unfinished rebuild or restore.
 func (s *Salvager) VisitStagedDocuments(copyID protocol.CopyID, visit func(*protocol.Document)) error {
-	return s.visitTables(copyID, func(name string) bool { return strings.Contains(name, stagedInfix) && !strings.HasSuffix(name, partialSuffix) }, visit)
+	return s.visitTables(copyID, func(name string) bool {
+		return strings.Contains(name, stagedInfix) && !strings.HasSuffix(name, partialSuffix)
+	}, visit)
 }
 
 func (s *Salvager) visitTables(copyID protocol.CopyID, isSelected func(name string) bool, visit func(*protocol.Document)) (err error) {
