@@ -14,6 +14,28 @@ cluster tests of `tests/clients` took 189 s. There are now 12 permits on 8 cores
 **These run only with `SYNCSET_LONG_TESTS`,** which CI sets: all scenarios but three, the audit's `faults` and `backup` runs, `TestLoadSurvivesProcessFaults`, `TestRebuildUnderLoad`,
 `TestIndexDeletionReturnsDiskSpace` and `TestCorruptVersion1CopyBecomesDamaged`. The test with 80 nodes is in the timed step.
 
+## The order of `.ci/run`
+
+The figures are from a 32-core machine with a load average of 130 to 500, so they show proportions only. The whole script was not timed after these changes.
+
+| Problem | Change |
+|---|---|
+| `go test ./...` started `tests/transfer` (217 s) almost last, so 5 slots needed 533 s for about 2,200 s of packages | The slowest packages are named first |
+| Under the race detector, `internal/engine` had not ended after 623 s, and `internal/core/flowcontrol` took 273 s. The last parallel phase waited for them | They run in the first phase, the engine's tests in groups of 10 |
+| A mutation's search ran until three seeds had failed, in case the first failures were not safety violations | It ends at the first violation. No search needs more than 1,251 of its 60,000 seeds |
+| Random seeds first caught the withdrawn addition of a slow copy at seed 71,645 | A scenario catches it. Its first version did not, because the leader keeps only a shard's latest change, so it delivers the first request alone |
+
+`tests/resources` stays serial: it measures peak memory, which depends on the CPU time that the garbage collector gets.
+
+## Intermittent failures
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestBackgroundWorkFinishesBesideLiveLoad` | `_forcemerge` counts a copy that is out of sync as failed. Pausing a replica gives the same message | The scenario waits for green and repeats the request, at most twice. A failure with a reason still ends it |
+| `TestRecoverClusterUnderLoad` | It killed the nodes at most 160 ms after creating an index, and `recover-cluster` reported one copy as missing | A write to that index comes first |
+| `TestFailoverAndFailback` | The checker required a conflict for a higher external version, which can follow the recovered change. That cause is inferred from one log | It accepts that for a write during the recovery only |
+| `TestNoRouteExpandsItsBodyWithoutBound` | Under the race detector, a filter's steps after its deadline take 5.3 s of the 10 s allowed | The limit is 50 s there, and unchanged otherwise |
+
 ## Merged tests
 
 | Tests | Now |
