@@ -60,3 +60,18 @@ func TestOutdatedProcessFindsTheAliasThatReplacedAnIndex(t *testing.T) {
 	client.RequireStatus(503, "PUT /old/_doc/1?require_alias=true&timeout=500ms", "{}")
 	client.RequireStatus(503, "POST /old/_bulk?require_alias=true&atomic=true&timeout=500ms", bulkBody)
 }
+
+// The earlier index would refuse the version without asking a shard.
+func TestOutdatedProcessChecksAVersionAgainstTheCurrentIndexOfAnAlias(t *testing.T) {
+	const requestLine = "PUT /scans/_doc/1?version_type=external&version=1700000000000"
+	client, backend := startAliasServer(t)
+	client.RequireStatus(200, "PUT /old/_settings", `{"index.version_time_unit":"1s"}`)
+	client.RequireStatus(400, requestLine, "{}")
+	outdated := backend.GetState()
+	client.RequireStatus(200, "POST /_aliases", swapToNew)
+	backend.SetKnownState(outdated)
+	requireField(t, client.RequireStatus(201, requestLine, "{}"), "_index", "new")
+	backend.SetKnownState(outdated)
+	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
+	client.RequireStatus(503, requestLine+"&timeout=500ms", "{}")
+}

@@ -25,6 +25,8 @@ type target struct {
 	hasRole bool
 	// isUsed, createsIndex, lacksRouting and requiresAlias are set if they hold for any authorized item.
 	isUsed, createsIndex, lacksRouting, requiresAlias bool
+	// maxExternalVersion is the highest of those items.
+	maxExternalVersion uint64
 
 	index *protocol.Index
 	// err fails all items, and confirmationError those that index would refuse without asking a shard.
@@ -80,7 +82,9 @@ func (h *handlers) collectTargets(call *rest.Call, b *batch, kind operation) {
 		item.target, target.isUsed = position, true
 		target.createsIndex = target.createsIndex || target.hasRole && kind.createsIndex(item)
 		target.lacksRouting = target.lacksRouting || item.routing == ""
-		target.requiresAlias = target.requiresAlias || item.requiresAlias
+		if target.requiresAlias = target.requiresAlias || item.requiresAlias; item.write.Condition.IsExternal() {
+			target.maxExternalVersion = max(target.maxExternalVersion, item.write.Version)
+		}
 	}
 }
 
@@ -112,6 +116,16 @@ func (h *handlers) newTarget(call *rest.Call, name string) target {
 
 func (t *target) isAlias() bool {
 	return t.aliasVersion != 0
+}
+
+// hasRefusedItem reports whether the index in this process's state refuses an item before it is sent.
+func (t *target) hasRefusedItem() bool {
+	return t.index != nil && (t.lacksRouting && t.index.Settings.IsRoutingRequired || t.requiresAlias && !t.isAlias() || t.isVersionAhead(t.maxExternalVersion))
+}
+
+// isVersionAhead reports whether the index that an alias resolves to refuses an external version.
+func (t *target) isVersionAhead(version uint64) bool {
+	return version != 0 && t.isAlias() && version > getMaxVersion(t.index)
 }
 
 // admitItem gives item the target's index name, and authorizes it. A refusal does not reveal the index of an alias.
@@ -177,7 +191,7 @@ func (h *handlers) resolveTargets(targets []target, deadline time.Time) (isAlias
 		if !target.isUsed || target.err != nil {
 			continue
 		}
-		if target.lacksRouting && target.index.GetSettings().GetIsRoutingRequired() || target.requiresAlias && !target.isAlias() && target.index != nil {
+		if target.hasRefusedItem() {
 			// No shard will see such an item, so none would reveal that another index or an alias has taken the name.
 			if confirmIndices == nil {
 				confirmIndices = sync.OnceValue(func() error { return h.catalog.ConfirmIndices(deadline) })
@@ -206,6 +220,8 @@ func (t *target) checkItem(item *item) error {
 	switch {
 	case item.requiresAlias && !t.isAlias() && (t.err == nil || rest.ToError(t.err).Status == http.StatusNotFound):
 		return cmp.Or(t.confirmationError, error(newAliasRequiredError(t.name)))
+	case t.err == nil && t.confirmationError != nil && item.write.Condition.IsExternal() && t.isVersionAhead(item.write.Version):
+		return t.confirmationError
 	case t.err != nil || item.routing != "" || !t.index.Settings.IsRoutingRequired:
 		return t.err
 	case t.confirmationError != nil:

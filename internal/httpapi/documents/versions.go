@@ -1,9 +1,11 @@
 package documents
 
 import (
+	"math"
 	"net/http"
 	"time"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 )
 
@@ -18,15 +20,19 @@ func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
 	if !item.write.Condition.IsExternal() {
 		return nil
 	}
-	unit := catalog.GetVersionTimeUnit(item.index)
-	if unit == 0 {
-		return nil
-	}
-	maxVersion := uint64(time.Now().Add(maxVersionLead).UnixNano() / int64(unit))
+	maxVersion := getMaxVersion(item.index)
 	if item.write.Version <= maxVersion || indexCatalog.IsClockSkewed() {
 		return nil
 	}
 	return item.newShardError(http.StatusBadRequest, versionAheadErrorType,
 		"[%s]: version [%d] exceeds [%d], which is one hour from now in the [%s] of [%s]; correct the writer's clock",
 		item.id, item.write.Version, maxVersion, catalog.SettingVersionTimeUnit, item.index.Settings.OtherSettings[catalog.SettingVersionTimeUnit])
+}
+
+// getMaxVersion returns the highest external version that index accepts now.
+func getMaxVersion(index *protocol.Index) uint64 {
+	if unit := catalog.GetVersionTimeUnit(index); unit != 0 {
+		return uint64(time.Now().Add(maxVersionLead).UnixNano() / int64(unit))
+	}
+	return math.MaxUint64
 }
