@@ -99,6 +99,22 @@ func (e *Engine) InstallStaged(copyID protocol.CopyID, manifest *Manifest, recor
 		if err := manifest.Validate(); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 		}
-		return e.receiveParts(update, manifest, records)
+		return e.receiveParts(update, e.omitUnusedPostings(manifest, update.State.Shard), records)
 	})
+}
+
+// omitUnusedPostings returns manifest without its postings, unless shard has secondary indexes. It has none at cluster
+// version 4, whose previous release would delete their tables after a rollback, but leave them in the manifest.
+func (e *Engine) omitUnusedPostings(manifest *Manifest, shard protocol.ShardID) *Manifest {
+	if e.options.GetDefinitions != nil {
+		if definitions, _ := e.options.GetDefinitions(shard); len(definitions) > 0 {
+			return manifest
+		}
+	}
+	reduced := *manifest
+	reduced.Runs = slices.Clone(manifest.Runs)
+	for i := range reduced.Runs {
+		reduced.Runs[i].Postings = storage.Postings{}
+	}
+	return &reduced
 }
