@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -59,6 +60,9 @@ func compareRandomQueries(t *testing.T, isIndexed bool) {
 			}
 			for i := 0; i < queriesPerSeed && !t.Failed(); i++ {
 				query := generator.generateQuery()
+				if i%10 == 0 {
+					compareScrolls(t, subject, reference, index, query)
+				}
 				switch generator.IntN(5) {
 				case 0:
 					compareResponses("POST "+index+"/_count", `{"query":`+query+`}`)
@@ -81,6 +85,28 @@ func compareRandomQueries(t *testing.T, isIndexed bool) {
 				}
 			}
 		})
+	}
+}
+
+// compareScrolls compares the matches of query in the scrolls whose order is arbitrary.
+func compareScrolls(t *testing.T, subject, reference *apitest.Client, index, query string) {
+	listIDs := func(client *apitest.Client, body string) (ids []string) {
+		page := client.RequireStatus(200, "POST "+index+"/_search?scroll=1m", body)
+		for page.GetField("hits.hits.#").Int() > 0 {
+			for _, hit := range page.GetField("hits.hits").Array() {
+				ids = append(ids, hit.Get("[_routing,_id]").Raw)
+			}
+			page = client.RequireStatus(200, "POST /_search/scroll", `{"scroll":"1m","scroll_id":`+page.GetField("_scroll_id").Raw+`}`)
+		}
+		client.Send("DELETE /_search/scroll", `{"scroll_id":`+page.GetField("_scroll_id").Raw+`}`)
+		slices.Sort(ids)
+		return ids
+	}
+	for _, sort := range []string{"", `,"sort":["_doc"]`} {
+		body := `{"query":` + query + `,"size":17,"_source":false` + sort + "}"
+		if actual, expected := listIDs(subject, body), listIDs(reference, body); !slices.Equal(actual, expected) {
+			t.Errorf("the scroll %s\nsyncset:    %s\nOpenSearch: %s", body, actual, expected)
+		}
 	}
 }
 
