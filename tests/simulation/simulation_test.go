@@ -43,7 +43,7 @@ var expectedEvents = []string{
 	"log copy verified", "log copy verified after another", "base copy promoted",
 	"data loss accepted beside a log copy", "snapshot floor requested",
 	"old disk detected", "several old disks", "displaced directory returned", "registration out of order",
-	"several controllers rolled back", "zone lost",
+	"several controllers rolled back", "zone lost", "shard read after a barrier",
 }
 
 // Each seed reaches a rare schedule of the bug that names it, until a change alters the simulation's random choices.
