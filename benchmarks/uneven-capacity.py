@@ -59,6 +59,8 @@ def run_scenario(syncset: str, rate: str, port: str) -> None:
         for name in MEAN_STEAL_FRACTIONS:
             threading.Thread(target=steal_time, args=(scenario.pid, name), daemon=True).start()
         report = json.loads(scenario.communicate()[0].splitlines()[-1])
+        if "p50_ms" not in report:
+            sys.exit(f"the scenario failed: {report}")
         counts: collections.Counter[str] = collections.Counter()
         for log in Path(data_directory).rglob("controller*.log"):
             for kind, count in re.findall(r"kind=(\w+) count=(\d+)", log.read_text()):

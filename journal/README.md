@@ -43,6 +43,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Failure detection and promotion](failure-detection.md)
 - [Failure detection from evidence](evidence-based-detection.md)
 - [Slow machines](slow-machines.md)
+- [A stable reaction to slow nodes](stable-slow-node-handling.md)
 - [A cheap leader change](leader-change.md), and [its early election with six controllers](early-election-with-six-controllers.md)
 - [Flapping nodes](flapping-nodes.md)
 - [Placement](placement.md)
