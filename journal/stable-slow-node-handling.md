@@ -52,6 +52,20 @@ The changes were measured cumulatively, not each by itself:
 | Shedding comes first while many nodes shed | 13 to 16 | 1,346 to 1,567 | 0 |
 | Steps of 3 s for a node that is as fast as the others | 11 to 15 | 1,103 to 1,963 | 0 |
 
+## Real processes
+
+`benchmarks/uneven-capacity.py` pauses 6 of 12 nodes for a drifting 30 to 60% of the time, at 6,000 requests/s, and kills a rack after 40 s. Both versions ran at about the same time on a busy, shared machine, three times.
+
+| | Before | After |
+|---|---|---|
+| Verdicts | 6, 5, 5 | 3, 3, 3 |
+| Removals, with the lost rack's | 936, 766, 816 | 601, 580, 596 |
+| Handoffs, with those of the return | 524, 463, 431 | **642, 677, 646** |
+| p99, ms | 57, 71, 58 | 57, 64, 59 |
+| Longest wait, ms | 197, 257, 200 | 174, 235, 175 |
+
+No write was lost. The pauses delay a node whatever its load, and no node was saturated, so the old version did not collapse here: these runs show fewer verdicts and no harm, but not the cure.
+
 ## Wrong guesses
 
 - **A returning node needs no second verdict.** A real fault that recurred then took over 2 s to exclude. Only a node with two verdicts now sheds first.
