@@ -35,6 +35,7 @@ The figures are from a 32-core machine with a load average of 130 to 500, so the
 | `TestRecoverClusterUnderLoad` | It killed the nodes at most 160 ms after creating an index, and `recover-cluster` reported one copy as missing | A write to that index comes first |
 | `TestFailoverAndFailback` | The checker required a conflict for a higher external version, which can follow the recovered change. That cause is inferred from one log | It accepts that for a write during the recovery only |
 | `TestNoRouteExpandsItsBodyWithoutBound` | Under the race detector, a filter's steps after its deadline take 5.3 s of the 10 s allowed | The limit is 50 s there, and unchanged otherwise |
+| `TestPostingsOfWriteBuffersAreBoundedAndCounted` | Under the race detector it needs 11 s of CPU time, and its flush exceeded the 20 s of `testutil.WaitUntil` on a busy machine | That timeout is 100 s there, and unchanged otherwise |
 
 ## Merged tests
 

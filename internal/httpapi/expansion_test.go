@@ -61,11 +61,7 @@ func requireRefusalWithoutBody(t *testing.T, client *apitest.Client, requestLine
 
 func TestNoRouteExpandsItsBodyWithoutBound(t *testing.T) {
 	// Without a deadline, the filters below take minutes.
-	const maxAllocatedSize = 32 << 20
-	maxDuration := 10 * time.Second
-	if testutil.HasRaceDetector {
-		maxDuration *= 5 // The steps that a filter may take after its deadline need 5 s instead of 0.2 s.
-	}
+	const maxAllocatedSize, maxDuration = 32 << 20, testutil.TimeoutFactor * 10 * time.Second
 	list, pattern := "[1"+strings.Repeat(",1", 500_000)+"]", strings.Repeat("*a", 2000)+"z"
 	nested, source := `{"`+strings.Repeat("x", 50_000)+`":`+buildWideObject(2000, "1")+"}", `"_source":{"excludes":["`+pattern+`"]}`
 	bodies := []string{

@@ -2,5 +2,5 @@
 
 package testutil
 
-// HasRaceDetector reports whether the binary was built with -race.
-const HasRaceDetector = true
+// TimeoutFactor scales the timeouts of CPU-bound work, which the race detector slows down by up to 25 times.
+const TimeoutFactor = 5

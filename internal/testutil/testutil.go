@@ -9,7 +9,7 @@ import (
 )
 
 // waitTimeout allows for a heavily loaded machine.
-const waitTimeout = 20 * time.Second
+const waitTimeout = TimeoutFactor * 20 * time.Second
 
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {
