@@ -175,6 +175,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [A test of resumable rebuilds and of the early election](test-of-rebuilds.md)
 - [A test of the disk allocator and of placement by load](test-of-disk-space-and-placement.md)
 - [A test of the stripes, the admission of connections and the pacing of jobs](test-of-speed-work.md)
+- [A test of recovery, salvage and retention](test-of-recovery.md)
 - [Independent check](independent-check.md)
 - [A newcomer's walkthrough](newcomer-walkthrough.md)
 - [Review of changes to fault tests](review-of-test-changes.md)
