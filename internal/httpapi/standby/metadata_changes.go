@@ -85,7 +85,7 @@ func selectAliases(state *cluster.State, index *protocol.Index, offered []*proto
 			conflict, alias = cmp.Or(conflict, err), index.FindAlias(alias.GetName())
 		}
 		if alias != nil {
-			next.Aliases = append(next.Aliases, alias)
+			next.Aliases = catalog.PutAlias(next.Aliases, alias)
 		}
 	}
 	if err := catalog.CheckAliases(state, next); err != nil { // The index still loses the aliases that the source has removed.
