@@ -33,6 +33,8 @@ The first version of the first fix also delayed the 400 of a creation without al
 | The audit's new scenario `aliases` with partitions, 3 minutes, before the fixes | 3 violations, each after the 404 of a repeated swap |
 | The same after the first fix, 6 minutes: 144 fenced swaps, 23 unacknowledged responses, every fourth swap by `remove_index` | None in 67,667 cases |
 | Its load during 10 recoveries of the control plane, 8 drains, 17 old or empty disks and 8 replacements of a controller, 7 minutes | None in 127,212 cases. The check of P5 reported 2, because at 28 operations per second a node's only request in an interval was a forbidden one |
+| The scenario with drains, beside `backup`, 8 minutes, with all fixes but the last two | None in 84,880 cases |
+| 182 random changes of three aliases over three standbys, with 41 kills of a replicator | The standbys had the same aliases at most 1.2 s later |
 | Three sliced exports and a comparison of 130,000 documents, while two OpenSearch nodes were stopped or killed four times, once both together | All 16 exports equalled the scroll, and no command failed |
 | 27 variants of a cursor file, 16 queries, 13 slices, and about 30 other bad flags and 40 alias requests | The finds above. A position of `null` counts as zero, which repeats documents |
 | Filtered aliases of OpenSearch; ids, routing values and sources with unusual characters; an import and an export through an alias during a swap | Correct |
