@@ -173,6 +173,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [A test of the term lineage, the floor and retention](test-of-lineage-and-retention.md)
 - [Seeds of cluster version 5](seeds-of-version-5.md)
 - [A test of resumable rebuilds and of the early election](test-of-rebuilds.md)
+- [A test of aliases, write blocks and the migration](test-of-aliases-and-migration.md)
+- [A test of paged histories and of reads from the page cache](test-of-pages-and-cached-reads.md)
 - [A test of the disk allocator and of placement by load](test-of-disk-space-and-placement.md)
 - [A test of the stripes, the admission of connections and the pacing of jobs](test-of-speed-work.md)
 - [A test of recovery, salvage and retention](test-of-recovery.md)
