@@ -9,6 +9,7 @@
 | A base copy is salvaged with a log copy. All 81 expired documents came back | A log copy has no summary, so its expiries were ignored | Each committed expiry raises the copy's horizon | `TestDocumentsThatALogCopyHasExpiredAreOmitted` |
 | An expiry follows a lost log entry | The summary ends at the gap | The same | `TestExpiryAfterAGapInTheLogCounts` |
 | A copy without its manifest is named first | Only the first of equal records is judged, and it had no lineage | A copy with a lineage goes first | `TestCopyWithoutManifestDefersToAnEqualRecordWithALineage` |
+| Only such a copy has a record that another has removed | Nothing proves that they share a history | The record is unconfirmed if their term numbers agree | `TestOutdatedCopyWithoutManifestRevivesNoPurgedDeletion` |
 
 | Other option for staged tables | Verdict |
 |---|---|
@@ -16,6 +17,6 @@
 | Order them by their term numbers | Two histories can have equal terms |
 | Store the transfer's manifest | Exact, and it would also let a restarted target resume with another primary. Not built |
 
-**Limits.** A staged record that was overwritten later still gives an unconfirmed line, which `import` lists. A record that only a copy without a manifest has counts as committed, even if another copy has expired it or purged its deletion.
+**Limits.** A staged record that was overwritten later still gives an unconfirmed line, which `import` lists.
 
 **A wrong guess.** The first runs revived nothing, because their staged tables were links to an outdated copy, whose equal records came first. The bug needs tables from the primary.

@@ -38,6 +38,7 @@ type Selected struct {
 	*Record
 	// Offered is the origin for the record's merge. It is empty if no copy knows that the record's entry has committed.
 	// Such a record must not be merged, because a term that none of the copies has seen may have replaced its entry.
+	// It is also empty if the record has no lineage, and another copy seems to have removed it.
 	Offered protocol.Origin
 }
 
@@ -82,7 +83,7 @@ func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
 		if isDuplicate || slices.ContainsFunc(candidates, func(other candidate) bool { return s.isOverwritten(c, other) }) {
 			continue
 		}
-		if !c.isCommitted && (s.copies[c.CopyIndex].IsQuarantined || !s.isReplaced(c.Record)) {
+		if !c.isCommitted && (s.copies[c.CopyIndex].IsQuarantined || !s.isReplaced(c.Record)) || s.mayBeRemoved(c, records) {
 			selected = append(selected, Selected{Record: c.Record})
 		} else if witness := &s.copies[c.witnessIndex]; c.isCommitted && !s.isRemoved(c.Record, records) {
 			offered := origin{c.SeqNo, witness.History.TruncateAfter(witness.CommittedSeqNo), s.findPurgeHorizon(c.witnessIndex), uint64(s.exportID)}
@@ -174,14 +175,29 @@ func (s *Selector) isReplaced(r *Record) bool {
 // isRemoved reports whether a copy that has committed r has since expired it, or has purged it or its key's later tombstone.
 func (s *Selector) isRemoved(r *Record, records []Record) bool {
 	for copyIndex := range s.copies {
-		other := &s.copies[copyIndex]
-		if !s.isCommittedIn(r, copyIndex) {
-			continue
-		}
-		isPresent := slices.ContainsFunc(records, func(stored Record) bool { return stored.CopyIndex == copyIndex && stored.SeqNo == r.SeqNo })
-		if r.IsLive && r.SeqNo <= other.Summary.ExpiryHorizon || other.HasAllRecords && !isPresent && r.SeqNo <= other.Summary.RemovedSeqNo {
+		if s.isCommittedIn(r, copyIndex) && s.isRemovedFrom(r, records, copyIndex) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayBeRemoved is isRemoved for a copy that has lost its lineage. An equal term number proves nothing, so the record is listed without an origin.
+func (s *Selector) mayBeRemoved(c candidate, records []Record) bool {
+	if !c.isCommitted || len(s.copies[c.witnessIndex].History.Terms) > 0 {
+		return false
+	}
+	for copyIndex := range s.copies {
+		if s.copies[copyIndex].History.FindTerm(c.SeqNo).Term == c.Term && s.isRemovedFrom(c.Record, records, copyIndex) {
+			return true
+		}
+	}
+	return false
+}
+
+// isRemovedFrom assumes that the copy at copyIndex has committed r.
+func (s *Selector) isRemovedFrom(r *Record, records []Record, copyIndex int) bool {
+	other := &s.copies[copyIndex]
+	isPresent := slices.ContainsFunc(records, func(stored Record) bool { return stored.CopyIndex == copyIndex && stored.SeqNo == r.SeqNo })
+	return r.IsLive && r.SeqNo <= other.Summary.ExpiryHorizon || other.HasAllRecords && !isPresent && r.SeqNo <= other.Summary.RemovedSeqNo
 }

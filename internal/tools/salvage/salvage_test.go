@@ -252,3 +252,11 @@ func TestCopyWithoutManifestDefersToAnEqualRecordWithALineage(t *testing.T) {
 	assertRecords(t, "+b", other, withoutManifest)
 	assertRecords(t, "+b", withoutManifest, other)
 }
+
+func TestOutdatedCopyWithoutManifestRevivesNoPurgedDeletion(t *testing.T) {
+	outdated := createCopy(t, parseEntries("term1 +a +b"), 3, &protocol.Shard{})
+	requireNoError(t, os.Remove(filepath.Join(outdated, "engine", "copy1.manifest")))
+	// The latest copy's tables lack b, as if a merge had dropped it together with its purged tombstone.
+	assertRecords(t, "+a +b? -c", outdated, createCopy(t, parseEntries("term1 +a purge -c purge"), 5, &protocol.Shard{}))
+	assertRecords(t, "+a +b -c", outdated, createCopy(t, parseEntries("term1 +a term2 -c purge"), 5, &protocol.Shard{}))
+}
