@@ -66,7 +66,7 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 		(workers.scans.hasTaskSince(overdueTime) || workers.feedLogReads.hasTaskSince(overdueTime) ||
 			workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime) ||
 			workers.queries.hasTaskSince(overdueTime) || workers.largeQueries.hasTaskSince(overdueTime) ||
-			s.indexedReader.small.hasTaskSince(overdueTime) || s.indexedReader.large.hasTaskSince(overdueTime))
+			s.indexedReader.small.workers.hasTaskSince(overdueTime) || s.indexedReader.large.workers.hasTaskSince(overdueTime))
 	return &protocol.NodeHealth{
 		IsDiskStalled:       isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:          s.health.isDiskFull.Load(),

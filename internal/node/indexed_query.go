@@ -1,8 +1,10 @@
 package node
 
 import (
+	"errors"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"syncset/internal/core/dataplane"
@@ -20,9 +22,6 @@ const (
 	// The interval between two checks of the barrier grows with the wait.
 	minBarrierPollInterval = 200 * time.Microsecond
 	barrierPollDivisor     = 4
-	// maxIndexedQueueTime refuses a read whose sender would repeat it before its result arrived. An overloaded node
-	// would otherwise execute only reads that nobody waits for.
-	maxIndexedQueueTime = 500 * time.Millisecond
 	// coresPerIndexedWorker bounds the share of the CPU that any number of these reads take from the main job.
 	coresPerIndexedWorker = 4
 )
@@ -35,24 +34,43 @@ var processCoreCount = runtime.GOMAXPROCS(0)
 type indexedReader struct {
 	environment
 	engine       *engine.Engine
-	small, large *workQueue
+	small, large indexedStage
+}
+
+// indexedStage has the reads that wait for one set of workers. Each task of workers is one turn of reads, and has no job.
+type indexedStage struct {
+	workers *workQueue
+	mutex   sync.Mutex
+	reads   replication.IndexedReadQueue
+	// turnCount is the number of tasks that have not taken a read yet. A refused read leaves its task to a later one.
+	turnCount int
+}
+
+func (s *indexedStage) submitRead(job *replication.ReadJob) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reads.AddRead(job) > s.turnCount {
+		s.turnCount++
+		s.workers.submit(replication.Job(nil))
+	}
 }
 
 func newIndexedReader(env environment, engine *engine.Engine) *indexedReader {
 	r := &indexedReader{environment: env, engine: engine}
-	r.small, r.large = newWorkQueue(env, max(1, processCoreCount/coresPerIndexedWorker), r.executeRead), newWorkQueue(env, maxLargeQueryWorkers, r.executeRead)
+	for stage, workerCount := range map[*indexedStage]int{&r.small: max(1, processCoreCount/coresPerIndexedWorker), &r.large: maxLargeQueryWorkers} {
+		stage.workers = newWorkQueue(env, workerCount, func(replication.Job) (isDone bool) {
+			r.executeNextRead(stage)
+			return false
+		})
+	}
 	return r
 }
 
-// startRead does not block. A large read has been confirmed as a small one.
+// startRead does not block.
 func (r *indexedReader) startRead(job *replication.ReadJob) {
-	if job.IsScan {
-		r.large.submit(job)
-		return
-	}
 	r.tasks.Go(func() {
 		job.Scope = r.confirmShards(job, time.Duration(getUptime(time.Now())))
-		r.small.submit(job)
+		r.small.submitRead(job)
 	})
 }
 
@@ -106,14 +124,25 @@ func (r *indexedReader) waitForReadableCopies(shardIDs []protocol.ShardID) []rep
 	}
 }
 
-func (r *indexedReader) executeRead(job replication.Job) (isDone bool) {
-	read := job.(*replication.ReadJob)
-	if read.HasFailed = !read.IsScan && time.Duration(getUptime(time.Now()))-read.Scope.StartTime > maxIndexedQueueTime; read.HasFailed {
-		return true
+// executeNextRead passes a read that exceeds the bound of the small stage to the large one.
+func (r *indexedReader) executeNextRead(stage *indexedStage) {
+	stage.mutex.Lock()
+	read, refused := stage.reads.TakeRead(time.Duration(getUptime(time.Now())))
+	stage.turnCount--
+	stage.mutex.Unlock()
+	if len(refused) > 0 {
+		r.inbox.postJobs(refused...)
+	}
+	if read == nil {
+		return
 	}
 	result, err := r.engine.ExecuteIndexedQuery(&engine.IndexedQuery{
-		Read: read.Read, Copies: read.Scope.Copies, OmittedShardNumbers: read.Scope.OmittedShardNumbers, IsBounded: !read.IsScan,
+		Read: read.Read, Copies: read.Scope.Copies, OmittedShardNumbers: read.Scope.OmittedShardNumbers, IsBounded: stage == &r.small,
 	})
+	if stage == &r.small && errors.Is(err, engine.ErrNeedsScan) {
+		r.large.submitRead(read)
+		return
+	}
 	r.finishQuery(read, result, err)
-	return true
+	r.inbox.postJobs(read)
 }
