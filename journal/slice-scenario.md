@@ -54,3 +54,19 @@ Every class misses the target of 50 ms. It carried 43,100 writes/s instead of 32
 
 Of every ninth second, 23 of 34 had a p99 of 22 to 140 ms. The others, of 0.7 to 11 s, fell in two periods: the backup, from second 86 to 140, and from second 257 to the end, while the returned node caught up.
 Writes then dropped to as few as 15,600/s, and the generator's send delay made up most of the latency. The shared disk is the first suspect, because refilled log segments double the log's bytes. It was not measured.
+
+## The shared disk, measured
+
+Two shorter runs on such machines sampled the disk. The first, of `44466c2`, had 4.5 GB per node, and phases of 40, 50 and 40 s. The second had [pacing](background-pacing.md), [segment reuse](segment-reuse.md), 3.2 GB per node, and phases of 135, 45 and 45 s.
+It also rotated through [variants of the event loop](stripes.md#variants-at-the-slices-load). Nothing was lost or wrong, and a node's resident size peaked at 918 MiB in both, with a budget of 1 GiB.
+
+| p99 of single writes; of reads, ms | Healthy | Zone down, with the backup | After its return | Backup; catch-up |
+|---|---|---|---|---|
+| First | 79; 62 | 4,260; 109 | 1,032; 81 | 28 s; 28 s |
+| Second | 74; 26 | 89; 37 | 3,932; 106 | 114 s; 79 s |
+
+A typical healthy second went from a p50 of 15 ms and a p99 of 45 ms to 8 and 23 ms, and the disk's writes from 430 to 570 MB/s to 250 to 470 MB/s. The changes were not timed apart.
+The backup no longer stalls the writes, but takes four times as long, and so overlaps the catch-up.
+
+Every stall in both runs coincided with the disk writing 370 to 400 MB/s at 3 to 6 ms per write, directly after it had written 500 to 700 MB/s at under 1 ms. So it seems to allow bursts above a sustained 380 MB/s.
+Three healthy nodes need about 340 MB/s of that: 150 for the logs, and the rest for flushes and merges. **A catch-up has almost no bandwidth left on this machine**, and the paced jobs were probably at their minimum already.

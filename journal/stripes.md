@@ -88,3 +88,19 @@ Four times the connections gave 9% more. At 23,000 documents per CPU-second, 24 
 The simulator gives each process 1 to 4 stripes, and rotates their order. It cannot find a data race, so the tests in `dataplane/stripe_test.go` give each task a goroutine.
 A build with the race detector and a threshold of 100 ns ran `syncset chaos` twice with 24 shards and a gateway, and six workloads of `syncset bench`, without a report.
 All mutations of the protocol are still caught. "Withdraw the requested addition of a slow copy" now needs seed 71,645 instead of 14,196.
+
+## Variants at the slice's load
+
+One run of the slice switched all processes to another variant every 4 s, which gave each 12 to 15 clean seconds. The rotation happened to have the period of the nodes' merges, so differences of CPU time are not meaningful.
+
+| Variant | Median second: p50; p99, ms |
+|---|---|
+| As it is | 8.3; 24 |
+| Histories always go to workers | 7.9; 23 |
+| All reads go to workers | 7.6; 22 |
+| One thread per 600 µs of work | 9.4; 25 |
+| Both of the last two | 9.2; 23 |
+| No batch interval | 7.4; 31 |
+| `GOMAXPROCS=8` on the nodes | 7.3; 26 |
+
+None is worth a change by itself. Moving reads to workers gains 8% here, and costs two wake-ups per read on a lightly loaded node. The variants are in the history, as "Rotate through variants of the event loop during the slice".

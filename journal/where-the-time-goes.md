@@ -40,6 +40,33 @@ Nodes were never busy: they computed for 35 to 45% of their time, and their disk
   The nodes with the most primaries then became the slowest. This is ours, and is the first thing to change.
 - **For the event loop.** On a node with 2.6 cores in use, the loop's own thread was busy for 94% of the time. Reads from the page cache, which it runs inside its iterations, were a fifth of the node's CPU time.
 
+## The same job with stable handling of slow nodes
+
+One run of `d5bf137`, with [that redesign](stable-slow-node-handling.md), on other virtual machines and with 16 generators. The limits and the method are those above. Nothing was lost, stale or wrong in 110 million operations
+and 74 million documents that were read back. **It missed every latency target again**, and 3.8 million operations were abandoned. These hosts took less CPU time, but several of their disks stalled, so the two runs do not isolate the change.
+
+| Phase | Took | Limit | Half; 90%; last | A node's 8 cores: user; kernel; disk wait; stolen; idle | Its disk busy; link used | Why the last were last |
+|---|---|---|---|---|---|---|
+| Fill | 79 s | 20 s | Generators: 76; 79; 79 s | 17%; 18%; 5%; 11%; 49% | 35%; 20% | No tail |
+| Healthy: a single write | p50 28 ms, p99 897 ms | 4.2 ms | | 22%; 22%; 6%; 11%; 38% | 45%; 21% | Faults: three nodes were declared down for a stalled or slow disk |
+| Healthy: a depot batch | p50 81 ms, p99 1,229 ms | 4.2 ms | | As above | | The same |
+| Healthy: a read | p50 23 ms, p99 131 ms | 4 ms | | As above | | Slower machines |
+| The rack's loss | All eight nodes were down within a second | 0.02 s | Generators' longest wait: 3.6; 3.6; 3.6 s | | | A fault: another node had been down for 6 s with a stalled disk |
+| Rack down: writes | p50 0.9 to 1.5 s, p99 21 to 27 s | 4.2 ms | | Live nodes: 25%; 24%; 8%; 10%; 32% | 44%; 38% | Slower machines: three of 16 disks were saturated for 28 to 45 of the 100 s |
+| Rack down: reads | p50 37 ms, p99 1.8 s | 4 ms | | As above | | The same |
+| Backup | Unfinished after 240 s, having sent 73 GB | 81 s | None finished | As above | | Uploads were repeated after handoffs and promotions |
+| Catch-up | 80% of the copies after 175 s | 19 s | No separate figures | 21%; 22%; 5%; 13%; 39% | 41%; 30% | Further stalled disks |
+
+The primaries stayed balanced, at 108 to 147 on each of 22 nodes. The leader still made 61 slow verdicts, 31,913 handoffs and 37,050 removals, and declared a node down 47 times, mostly for a stalled disk. 1,397 transfers were cancelled.
+
+**What stands in the way**, in order:
+
+1. **With a rack down, writes wait for the slowest of 16 disks.** One node's log syncs took 2.3 s on average, and up to 23 s. Its copies had to stay in sync, because each shard had only two, and [a log copy](log-copies.md) replaces only a copy that is down.
+   Requests for its eighth of the shards then held the clients' connections, and all writes fell to as few as 20,000/s while reads kept their rate. A log copy for a very slow member would end that wait, and changes the protocol.
+2. **A node whose disk stalls repeatedly is added back at once.** One was declared down eight times in 27 s.
+3. **A handoff restarts its shard's upload**, so a backup does not finish while primaries keep moving.
+4. **These hosts cannot show the target.** Even their reads have a p50 of 23 ms without a fault. The slice, on a machine without stolen time, has 8 ms.
+
 ## Three machines
 
 One run of `d4aeab3` with three such nodes, two generators and an eighth of the load answered the first question. Nothing was lost or wrong.
