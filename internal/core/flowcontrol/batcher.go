@@ -1,6 +1,10 @@
 package flowcontrol
 
-import "time"
+import (
+	"time"
+
+	"syncset/internal/core/experiment"
+)
 
 const (
 	// minBatchInterval is the resolution of the runtime's timers.
@@ -42,7 +46,7 @@ func (b *Batcher) SetTime(now time.Duration) {
 		if b.averageLatency < latencyPerBatchInterval*b.interval {
 			requiredSize = minRoundedBatchSize
 		}
-		if time.Duration(b.startCount)*b.interval < requiredSize*elapsed {
+		if time.Duration(b.startCount)*b.interval < requiredSize*elapsed || experiment.Is(4) {
 			b.interval = 0
 		}
 		b.rateTime, b.startCount = now, 0
