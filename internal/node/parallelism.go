@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"syncset/internal/core/experiment"
 	"syncset/internal/metrics"
 	"syncset/internal/resources"
 	"syncset/internal/timeutil"
@@ -155,9 +154,6 @@ func (m *loadMonitor) adaptParallelism(ctx context.Context, countBackgroundJobs 
 			interval = idleSampleInterval
 		}
 		policy.applySample(sample)
-		if experiment.Is(5) && countBackgroundJobs != nil && sample.hasSyncedLog {
-			policy.current = policy.maximum
-		}
 		resources.SetThreadCount(policy.current)
 		m.isSingleThreaded.Store(policy.current == 1)
 	}

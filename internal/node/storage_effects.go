@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"syncset/internal/core/dataplane"
-	"syncset/internal/core/experiment"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
@@ -49,11 +48,7 @@ func (s *storage) observeSync(batch uint64) {
 }
 
 func (s *storage) RunTasks(taskCount int, runTask func(index int)) {
-	minWork := minWorkPerThread
-	if experiment.Is(3, 6) {
-		minWork *= 4
-	}
-	forkJoin{getLoopThreadCount(), minWork, &s.load.threadWaitTime}.runTasks(taskCount, runTask)
+	forkJoin{getLoopThreadCount(), minWorkPerThread, &s.load.threadWaitTime}.runTasks(taskCount, runTask)
 }
 
 func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
@@ -61,9 +56,6 @@ func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
 	case *replication.LookupJob:
 		return !job.NeedsMerge && s.workers.runCachedJob(job, len(job.Writes))
 	case *replication.ReadJob:
-		if experiment.Is(2, 6) || experiment.Is(1) && len(job.Read.Keys) == 0 {
-			return false
-		}
 		return job.Read.Query == nil && !job.IsScan && s.workers.runCachedJob(job, max(1, len(job.Read.Keys)))
 	}
 	return false

@@ -1,10 +1,6 @@
 package flowcontrol
 
-import (
-	"time"
-
-	"syncset/internal/core/experiment"
-)
+import "time"
 
 const (
 	// minBatchInterval is the resolution of the runtime's timers.
@@ -46,7 +42,7 @@ func (b *Batcher) SetTime(now time.Duration) {
 		if b.averageLatency < latencyPerBatchInterval*b.interval {
 			requiredSize = minRoundedBatchSize
 		}
-		if time.Duration(b.startCount)*b.interval < requiredSize*elapsed || experiment.Is(4) {
+		if time.Duration(b.startCount)*b.interval < requiredSize*elapsed {
 			b.interval = 0
 		}
 		b.rateTime, b.startCount = now, 0

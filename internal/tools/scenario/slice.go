@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"syncset/internal/config"
-	"syncset/internal/core/experiment"
-	"syncset/internal/tools/bench"
 	"syncset/internal/tools/devcluster"
 )
 
@@ -63,7 +61,7 @@ func executeSlice(ctx context.Context, s *Session) error {
 		return err
 	}
 	// One partition of each shard closes during the load, and nothing expires before the retention is raised again.
-	loadDuration := s.Options.Baseline + 2*s.Options.Duration
+	loadDuration := 2*s.Options.Baseline + s.Options.Duration
 	if err := s.setRetention(ctx, partitionsPerRetention*max(time.Minute, loadDuration)); err != nil {
 		return err
 	}
@@ -71,14 +69,6 @@ func executeSlice(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	var cpu []float64
-	go func() {
-		for second := range int(loadDuration / time.Second) {
-			time.Sleep(time.Until(s.MainRun.GetStartTime().Add(time.Duration(second) * time.Second)))
-			total, _ := s.Cluster.GetCPUSeconds()
-			cpu = append(cpu, total)
-		}
-	}()
 	backupResult := make(chan error, 1)
 	go func() { backupResult <- s.runSliceBackup(ctx, s.MainRun.GetStartTime().Add(s.Options.Baseline*9/10)) }()
 	faultTime, returnTime, err := s.loseLeaderZone(ctx, s.MainRun.GetStartTime().Add(s.Options.Baseline))
@@ -90,22 +80,6 @@ func executeSlice(ctx context.Context, s *Session) error {
 	}
 	if err := traffic.recordFigures(faultTime, returnTime); err != nil {
 		return err
-	}
-	timeline, _ := s.buildTimeline()
-	for variant := range experiment.Count {
-		var p50s, p99s, cores []float64
-		for second := 5; second < int(s.Options.Baseline*9/10/time.Second); second++ {
-			if at := s.MainRun.GetStartTime().Add(time.Duration(second) * time.Second); experiment.GetVariant(at) == variant && experiment.GetVariant(at.Add(time.Second)) == variant {
-				sum := timeline.SumRange(second, second+1, bench.AllSeries...)
-				p50s, p99s, cores = append(p50s, 1000*sum.GetPercentile(50).Seconds()), append(p99s, 1000*sum.GetPercentile(99).Seconds()), append(cores, cpu[second+1]-cpu[second])
-			}
-		}
-		slices.Sort(p50s)
-		slices.Sort(p99s)
-		slices.Sort(cores)
-		if n := len(p50s); n > 0 {
-			fmt.Printf("V%d p50 %.1f %.1f %.1f p99 %.0f cores %.1f\n", variant, p50s[n/4], p50s[n/2], p50s[3*n/4], p99s, cores[n/2])
-		}
 	}
 	if err := s.setRetention(ctx, 90*24*time.Hour); err != nil {
 		return err
