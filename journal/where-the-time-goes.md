@@ -57,7 +57,7 @@ and 74 million documents that were read back. **It missed every latency target a
 | Backup | Unfinished after 240 s, having sent 73 GB | 81 s | None finished | As above | | Uploads were repeated after handoffs and promotions |
 | Catch-up | 80% of the copies after 175 s | 19 s | No separate figures | 21%; 22%; 5%; 13%; 39% | 41%; 30% | Further stalled disks |
 
-The primaries stayed balanced, at 108 to 147 on each of 22 nodes. The leader still made 61 slow verdicts, 31,913 handoffs and 37,050 removals, and declared a node down 47 times, mostly for a stalled disk. 1,397 transfers were cancelled.
+The primaries stayed balanced, at 108 to 147 on each of 22 nodes. The leader still made 61 slow verdicts, 31,913 handoffs and 37,050 removals, and declared a node down 47 times, about half of them for a stalled disk. 1,397 transfers were cancelled.
 
 **What stands in the way**, in order:
 
