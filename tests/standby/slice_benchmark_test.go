@@ -179,8 +179,8 @@ func (s *sliceSites) measureCatchUp(copiedEntryCount float64) {
 		}
 	}
 	duration, entryCount := time.Since(startTime).Seconds(), s.countSourceEntries()-copiedEntryCount
-	fmt.Printf("catch-up: %.0f writes in %.1f s, %.0f/s; cores: source %.1f, standby %.1f, replicator %.1f\n", entryCount, duration, entryCount/duration,
-		(s.sumCPUSeconds(s.source.GetProcesses()...)-sourceSeconds)/duration, (s.sumCPUSeconds(s.standby.GetProcesses()...)-standbySeconds)/duration, s.sumCPUSeconds(s.replicator)/duration)
+	fmt.Printf("catch-up: %.0f writes in %.1f s, %.0f/s; cores: source %.1f, standby %.1f\n", entryCount, duration, entryCount/duration,
+		(s.sumCPUSeconds(s.source.GetProcesses()...)-sourceSeconds)/duration, (s.sumCPUSeconds(s.standby.GetProcesses()...)-standbySeconds)/duration)
 }
 
 func (s *sliceSites) measureFailover(generators []*devcluster.Process, promoteArguments []string) {
