@@ -176,6 +176,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [A test of aliases, write blocks and the migration](test-of-aliases-and-migration.md)
 - [A test of paged histories and of reads from the page cache](test-of-pages-and-cached-reads.md)
 - [A test of the disk allocator and of placement by load](test-of-disk-space-and-placement.md)
+- [A test of the standby site](test-of-standby.md)
 - [A test of the stripes, the admission of connections and the pacing of jobs](test-of-speed-work.md)
 - [A test of recovery, salvage and retention](test-of-recovery.md)
 - [Independent check](independent-check.md)
