@@ -31,7 +31,9 @@ Every assignment to the node-wide fields of `core/replication` was also read. No
 | `chaos` with a gateway | Yes | 163,444 | 46 |
 | `chaos` with two gateways, 4,000 requests per second | No | 884,237 | 42 |
 | The fault tests of aliases, secondary indexes and standbys | Yes | | |
+| Audit with partitions, from release 0.4.0, after the fixes. A time limit ended its last wait for health, after the read-back | Yes | 56,253 | 179 |
 
+After the fixes, an audit with partitions and 128 clients also passed without the overlay, with 602,971 operations and 57 faults.
 The fourth run reported 11 requests that failed for too long after a pause. It had `--untimed`, whose failure timeout of a minute does not suit the scenario `outage`.
 The standbys' checker failed once on a write that may have followed the recovered tail, which `90b20d2f` has since allowed.
 
