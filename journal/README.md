@@ -167,6 +167,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [A second reading of cluster version 5](second-reading-of-version-5.md)
 - [A test of log copies](test-of-log-copies.md)
 - [A test of searches by fields](test-of-queries.md)
+- [A test of secondary indexes](test-of-secondary-indexes.md)
 - [A test of the write path](test-of-the-write-path.md)
 - [A test of the status, the upgrade and the engine's port](test-of-status-and-upgrade.md)
 - [A test of placement and scheduling](test-of-placement-and-scheduling.md)
