@@ -47,6 +47,7 @@ Full disks, network partitions of real processes and grants were not tried again
 ## What remains
 
 - A document with more than about 500 values in an entry's first field saturates its filter. Six with 90,000 made a lookup by that entry take 0.3 s, and enough of them reach the work limit.
+- One document can still use up the work limit of a search that reads it, with about 16,000 dates in an unknown time zone, or with megabytes inside hundreds of nested arrays.
 - One document with more than 65,535 distinct values exceeds the bucket limit of a `terms` aggregation on that field.
 - An unsorted scroll reads the postings of all matches for each page.
 
