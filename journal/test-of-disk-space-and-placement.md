@@ -29,14 +29,14 @@ The machine had a load average of 90 to 300, so no run says anything about laten
 |---|---|
 | An index that does not fit, on 20 MiB of free space, beside writes | Before, 8 of 812 writes were refused and the watermark was crossed 14 times. After, none of 880 |
 | One of three nodes gets all reads, and the leader is then killed | It handed off 4 or 5 of its 8 busy primaries, and nothing moved afterwards. The earlier code passed too, probably because idle primaries had evened out the numbers. So only the model shows the first find |
-| A lost node's rebuild on 12 nodes, with handoffs for copies from 1 MiB on, and then a second fault: the old or the new sender is killed or paused, or the leader or the targets' rack is killed | 13 runs, 12 with a fault, became green and lost nothing. In 8, the fault followed an observed handoff. None hit a handoff in progress on purpose |
+| A lost node's rebuild on 12 nodes, with handoffs for copies from 1 MiB on, and then a second fault: the old or the new sender is killed or paused, or the leader or the targets' rack is killed | 13 runs, 12 with a fault, became green and lost nothing. In 8, the fault followed an observed handoff. No fault of the old sender by a kill followed one, and none was aimed at a handoff in progress |
 | A rebuild beside overwrites, on disks of 200 MiB | 4 runs became green, one with two revoked merges and no revoked copy. In 3 with more data, the target filled, which is the open bug |
-| Six controllers, a zone down for ten minutes, then a restart of each survivor with 3 s of downtime, at 200 requests/s | ZONE_RESULT |
+| Six controllers, a zone down for ten minutes, then a restart of each survivor with 3 s of downtime, at 200 requests/s | 3 runs lost nothing, and added no copy during the ten minutes. Each shard had two copies again after each restart. 2 of 530,000 operations had a timeout on a surviving node, and were retried |
 | `benchmarks/scale-failures.sh` at 1,000 requests/s, with 1,500 connections | Each of the three failures passed three times, twice with the default timeouts. `rack-silent`, `leader-partition` and `resync-ahead` passed once. One more run ended because another program took a stopped node's port |
 
 After the rack's return, the primaries were balanced in 2 s with failure timeouts of 5 s. With the default it took 17 s, and 111 s once late nodes shed primaries. These are single runs, and the cause was not examined.
 
-The simulator passed 5,000 seeds before the fixes and 5,000 after. Its nodes send no disk report, so it reaches neither the placement by load nor the handoffs to senders.
+The simulator passed 5,000 seeds before the fixes and 5,000 after. All 195 mutations were caught before the fixes. Its nodes send no disk report, so it reaches neither the placement by load nor the handoffs to senders.
 
 ## Second reading
 
