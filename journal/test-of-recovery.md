@@ -16,11 +16,12 @@ This is a model-run test on real processes and in the packages' tests. The machi
 | Subject | Method | Count |
 |---|---|---|
 | Reused segments | `TestRandomBatchesInReusedSegmentsSurviveFaults`: three power losses and four corruptions per batch, with repetitive documents, growth and erasures | 150 seeds of 300 batches |
-| The same in `chaos` | The active segment was a reused one in 612 of 1,200 samples | 79 faults |
+| The same in `chaos` | The active segment was a reused one in 612 of 1,200 samples of the first run | 79 and 152 faults |
 | `GENERATION.previous` | Lost, truncated or from another segment after a crash: the copies counted as damaged and were rebuilt. With the file intact, none did | 6 and 40 crashes |
 | Rollback | Crashes and stops of all processes, alternating with release 0.4.0, then finalized. Most writes had no replica | 23 restarts, 39,000 writes |
 | Erasure | A search of every file for a replaced value, after crashes and stops | 12 rounds |
 | Incremental rebuilds | Crashes, old disks, changes of the retention, purges, force merges and snapshots, with a model of each key and `verify` after each round | 5 runs, 3 of them with `-race` and 32 shards. The first two had over 670 transfers with a base |
+| The same after a fork | `accept-data-loss` or two old disks, then other writes and the return of the diverged copies | 15 forks |
 | The same in the engine | `TestRepeatedIncrementsWithPartialExpiryMatchModel` | 250 seeds of 6 rebuilds |
 | Stripes | Those runs, and `chaos` with `-race` and 24 shards | No report |
 | Log copies | No command, `accept-data-loss`, `recover-cluster` or a cut-off survivor; from a base copy or a rebuild on the log copy's node; then a restart of the log copy, the chosen node or all, or the survivor's return | 41 combinations kept every write |
