@@ -75,7 +75,10 @@ We guessed that replicas would add nothing, because the 8 peers of a lost node h
 A service that returns tables by hash from any member was not built: cleaned partitions have no common hash. A handoff needs no new protocol, and works with both releases.
 The planner adds the copy first and counts it against the replica's node, and hands off in its next pass. The other order would hand off every waiting shard, since none would yet count.
 
-The model's 100 MB/s is **not confirmed**. On a machine with a load average near 200, one run of `syncset scenario node-rebuild --nodes 6 --shards 4 --copy-size 120MiB` gave 20 MB/s, near the minimum of the pacing by write latency, at 0.86 times the p99.
+One run of `syncset scenario node-rebuild --copy-size 400MiB` at `e3e4caa`, on an idle machine with 12 nodes and 3,000 requests/s, rebuilt 2.6 GB on three nodes in 8.3 s. That is **104 MB/s each, at 1.28 times the p99**.
+It had no error or wrong answer, but a time limit ended its read-back. The fill and its merges take three minutes.
+
+Before [the pacing tolerated bursts](background-pacing.md#bursts-that-jobs-do-not-cause), on a machine with a load average near 200, one run of `syncset scenario node-rebuild --nodes 6 --shards 4 --copy-size 120MiB` gave 20 MB/s, near the minimum of the pacing by write latency, at 0.86 times the p99.
 Three runs with 24 shards of 300 MiB on an idle machine were ended after 110 s, while they still waited for the merges of their fill. The cause of that wait was not examined.
 
 ## Two copies of 10 GB down
