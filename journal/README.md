@@ -5,7 +5,7 @@ The [manual](../README.md#documentation) describes the product today.
 
 ## Bugs
 
-Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The README lists [the open ones](../README.md#known-issues). The files `test-of-AREA-fixes.md`, also with an ordinal in front, record model-run attempts to break the fixes.
+Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The manual lists [the open ones](../docs/known-issues.md). The files `test-of-AREA-fixes.md`, also with an ordinal in front, record model-run attempts to break the fixes.
 
 - [Bugs that the unreleased work had found](fixes-from-unreleased-work.md)
 - [The leads of cluster version 5](leads-of-version-5.md)

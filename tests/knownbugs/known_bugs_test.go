@@ -38,14 +38,12 @@ func listScripts(t *testing.T) (pathsByBug map[string]string) {
 	return pathsByBug
 }
 
-func TestReadmeListsExactlyTheBugsThatHaveAScript(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssuesPageListsExactlyTheBugsThatHaveAScript(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	testutil.RequireNoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	var listedBugs []string
 	scripts := listScripts(t)
-	for _, match := range regexp.MustCompile(`journal/bug-([a-z0-9-]+)\.md`).FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile(`journal/bug-([a-z0-9-]+)\.md`).FindAllStringSubmatch(string(page), -1) {
 		listedBugs = append(listedBugs, match[1])
 		if scripts[match[1]] == "" {
 			t.Errorf("the known issue %s has no script", match[1])
@@ -53,7 +51,7 @@ func TestReadmeListsExactlyTheBugsThatHaveAScript(t *testing.T) {
 	}
 	for bug := range scripts {
 		if !slices.Contains(listedBugs, bug) {
-			t.Errorf("the known issues of README.md do not link to journal/bug-%s.md", bug)
+			t.Errorf("docs/known-issues.md does not link to journal/bug-%s.md", bug)
 		}
 	}
 }
