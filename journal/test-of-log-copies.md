@@ -1,6 +1,6 @@
 # A test of log copies
 
-This is a model-run test of [log copies](log-copies.md), by a tester who did not write them. It used real processes, a shard of 13 MB and `--recovery-rate=64KiB`, so that no rebuild could finish.
+This is an independent, model-run test of [log copies](log-copies.md). It used real processes, a shard of 13 MB and `--recovery-rate=64KiB`, so that no rebuild could finish.
 
 ## Finds
 
@@ -33,7 +33,7 @@ The pin of a dropped copy no longer holds the log, because a node that misses th
 | A second history of 58,229 requests. Nine rounds paused or cut off the survivor or the log copy | No violation. Two rounds stayed red, which is the open find |
 | 40,000 seeds of the simulator, half of them with all six fixes | Passed |
 
-An earlier history run is void: the tester had added documents outside the recorder, and the checker reported thousands of violations, whose printed examples concern those. Its shard was not rebuilt within 120 s, which led to the fifth find.
+An earlier history run is void: documents had been added outside the recorder, and the checker reported thousands of violations, whose printed examples concern those. Its shard was not rebuilt within 120 s, which led to the fifth find.
 `TestSalvageAndRecoverClusterReadALogCopy` failed once, because it read through a node that had not registered yet. It now waits for that.
 
 ## Limits that remain

@@ -1,6 +1,6 @@
 # A test of resumable rebuilds and of the early election
 
-This is a model-run test of [rebuilds](rebuilds.md) and of [the withdrawal of pre-votes](early-election-with-six-controllers.md), by a reader who wrote neither.
+This is an independent, model-run test of [rebuilds](rebuilds.md) and of [the withdrawal of pre-votes](early-election-with-six-controllers.md).
 It used real processes on a busy machine, and each figure is from one run. The cases that kept their documents ended with `syncset verify` and a read of every id. None lost a write or gave a wrong answer.
 
 ## Finds

@@ -1,6 +1,6 @@
 # A test of secondary indexes
 
-A model-run test by somebody who did not write [the feature](secondary-indexes.md), on real processes and after reading its code. The machine was shared, so only the counts mean much.
+An independent, model-run test of [the feature](secondary-indexes.md), on real processes and after reading its code. The machine was shared, so only the counts mean much.
 
 ## Found and fixed
 

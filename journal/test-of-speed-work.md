@@ -1,6 +1,6 @@
 # A test of the stripes, the admission of connections and the pacing of jobs
 
-A model-run test by someone who did not write [the stripes](stripes.md), [the admission queue](connection-admission.md) or [the pacer](background-pacing.md). The machine was busy throughout.
+An independent, model-run test of [the stripes](stripes.md), [the admission queue](connection-admission.md) and [the pacer](background-pacing.md). The machine was busy throughout.
 
 ## Finds
 

@@ -1,6 +1,6 @@
 # A test of the standby site
 
-A model-run test by someone who had not written the [standby](standby.md). It read the code for ways to break the manual's promises, and tried them on real processes, with TLS where users matter.
+An independent, model-run test of the [standby](standby.md). It read the code for ways to break the manual's promises, and tried them on real processes, with TLS where users matter.
 Each find was repeated by a test that failed without its fix.
 
 ## Finds
