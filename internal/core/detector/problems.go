@@ -20,6 +20,8 @@ func (d *Detector) GetFailureCause(node protocol.NodeID) string {
 
 func (m *NodeMonitor) describeFailureCause() string {
 	switch {
+	case m.isReachable && m.Status.IsSlow && m.Health.GetIsDiskStalled():
+		return "has a stalled disk" // Slowness alone never takes a node down.
 	case m.isReachable || m.Record.IsReplaced:
 		return m.DescribeProblem()
 	case m.isProvisionallyDown:

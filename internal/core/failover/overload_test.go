@@ -137,3 +137,23 @@ func TestSlowNodeBesideALostRackKeepsThePrimariesThatOthersLackRoomFor(t *testin
 	h.submitChange(clustertest.BuildDrain(late.id, true))
 	h.runUntil(time.Second, "the draining node has no primaries", func() bool { return h.countPrimaries(late.id) == 0 })
 }
+
+func TestSlowNodeIsDeclaredDownForItsStalledDisk(t *testing.T) {
+	h := newHarness(t, defaultOptions, 9, 3, 90)
+	late := h.nodeList[0]
+	h.runUntil(5*time.Second, "the node is slow", func() bool {
+		h.reportLinks(func(node, peer *modelNode) uint32 {
+			if node == late || peer == late {
+				return 40_000
+			}
+			return 1000
+		})
+		h.runFor(200 * time.Millisecond)
+		return h.state.Nodes[late.id].Slowness != nil
+	})
+	late.health = &protocol.NodeHealth{IsDiskStalled: true}
+	h.runUntil(time.Second, "the node is down", func() bool { return !h.state.IsNodeAlive(late.id) })
+	if cause := h.leader.GetDetector().GetFailureCause(late.id); cause != "has a stalled disk" {
+		t.Errorf("cause=%q, expected the stalled disk", cause)
+	}
+}
