@@ -200,7 +200,7 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 // successor, whose term is higher and not recorded yet, may send it older entries.
 func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry) {
 	shard := c.state.GetShard(shardID)
-	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.isHandlingAppend(copyID, shard.PrimaryTerm+1)
+	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.isHandlingAppend(copyID, shard.PrimaryTerm+1, entries[0].Position)
 	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && !isFromSuccessor &&
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).isSuspended {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",

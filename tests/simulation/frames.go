@@ -96,11 +96,12 @@ func (p *nodeProcess) sendToPeer(to protocol.NodeID, body any, handle func(recei
 	})
 }
 
-// isHandlingAppend reports whether the inputs of the running iteration have an Append of term for the copy.
-func (p *nodeProcess) isHandlingAppend(copyID protocol.CopyID, term uint64) bool {
+// isHandlingAppend reports whether the inputs of the running iteration have an Append of term for the copy with the entry at position.
+func (p *nodeProcess) isHandlingAppend(copyID protocol.CopyID, term uint64, position protocol.Position) bool {
 	return slices.ContainsFunc(p.queuedFrames, func(frame *dataplane.Frame) bool {
 		return carriesMessages(frame) && slices.ContainsFunc(frame.Messages.Appends, func(message protocol.Append) bool {
-			return message.Copy == copyID && message.Term == term
+			return message.Copy == copyID && message.Term == term &&
+				slices.ContainsFunc(message.Entries, func(entry protocol.Entry) bool { return entry.Position == position })
 		})
 	})
 }
