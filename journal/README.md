@@ -179,6 +179,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The manu
 - [A test of the disk allocator and of placement by load](test-of-disk-space-and-placement.md)
 - [A test of the standby site](test-of-standby.md)
 - [A test of the stripes, the admission of connections and the pacing of jobs](test-of-speed-work.md)
+- [A test of the handling of slow nodes](test-of-slow-node-handling.md)
 - [A test of recovery, salvage and retention](test-of-recovery.md)
 - [Independent check](independent-check.md)
 - [A newcomer's walkthrough](newcomer-walkthrough.md)
