@@ -22,7 +22,7 @@ The first version of the first fix also delayed the 400 of a creation without al
 
 ## Left as they are
 
-- A gateway cannot fence an index outside its certificate's grants. A creation whose template shares an alias with such an index ends with `"acknowledged": false`, and so does a removal by a pattern that matches that alias.
+- A gateway [cannot fence](bug-limited-gateway-cannot-acknowledge-alias.md) an index outside its certificate's grants. A creation whose template shares an alias with such an index ends with `"acknowledged": false`, and so does a removal by a pattern that matches that alias.
   Letting any gateway wait for a state on any shard would let it delay that shard's writes. The request must go to a node.
 - A sliced export ignores the `search_routing` of an OpenSearch alias, and so returns all shards, where the scroll returns one.
 

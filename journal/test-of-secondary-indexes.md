@@ -47,9 +47,9 @@ Full disks, network partitions of real processes and grants were not tried again
 ## What remains
 
 - A document with more than about 500 values in an entry's first field saturates its filter. Six with 90,000 made a lookup by that entry take 0.3 s, and enough of them reach the work limit.
-- One document can still use up the work limit of a search that reads it, with about 16,000 dates in an unknown time zone, or with megabytes inside hundreds of nested arrays.
+- One document can still [use up the work limit](bug-one-document-fails-searches.md) of a search that reads it, with about 16,000 dates in an unknown time zone, or with megabytes inside almost 100 nested arrays.
 - One document with more than 65,535 distinct values exceeds the bucket limit of a `terms` aggregation on that field.
-- An unsorted scroll reads the postings of all matches for each page.
+- An unsorted scroll [reads the postings of all matches](bug-unsorted-scroll-rereads-postings.md) for each page.
 
 ## Second reading
 
@@ -59,3 +59,11 @@ Full disks, network partitions of real processes and grants were not tried again
 | The other two, which now fail on an unmapped field | Weaker: nothing checked a sort by a mapped field without an entry. `queries.txt` has that case again |
 | The differential test's shard counts and generator | As strict. Its default of 10 seeds reaches all four counts |
 | The fake backend's reads without a routing value | As strict. It omits the other shards, as a node without the control plane does |
+
+Another model-run reader judged this test's own changes.
+
+| Change | Verdict |
+|---|---|
+| Two rows of `TestLimitsAreRefused` now expect success | As strict, together with the new tests. The rows alone check no result, but `TestOneOversizedFieldFailsNoSearch` checks the hits on both sides of both limits. `TestMemoryOfSortValuesAndFieldValuesIsBounded` still requires both remaining refusals |
+| The overflow postings in `encoder_test.go` | As strict. They are still compared byte for byte, now with their filters, and the check that the other definition does not overflow compares a prefix. `TestOverflowingDocumentsCostOtherValuesNoRead` checks what the filters exclude |
+| `indexed_read_queue.go` and `internal/node/indexed_query.go`, only read | No wrong answer or race was found. A stage never has fewer tasks than waiting reads, each read is refused or executed once, and a copy that is removed during the wait fails the read. The bound of 4 s is checked only when a worker becomes free, so a refusal can be late by one read |

@@ -47,10 +47,10 @@ The standbys' checker failed once on a write that may have followed the recovere
 
 ## Remaining weaknesses
 
-- In the model with a latency just above the target, a backlog did not drain within a minute at 90% of the capacity, although 99% of the offered load completed.
+- In the model with a latency just above the target, a backlog [did not drain](bug-backlog-stays-near-latency-target.md) within a minute at 90% of the capacity, although 99% of the offered load completed.
 - In the model with 24 saturating senders, their targets differed up to fourfold and their throughputs up to fifteenfold. The total was the capacity.
-- With the default `--max-queue-delay`, replication that always takes over 25 ms keeps the jobs at their minimum.
-- A `_bulk` answers 200 even if its items have waited for an unavailable shard. So its timeouts still pace connections while the process is overloaded too.
+- With the default `--max-queue-delay`, replication that always takes over 25 ms [keeps the jobs at their minimum](bug-slow-replication-throttles-jobs.md).
+- A `_bulk` answers 200 even if its items have waited for an unavailable shard. So its timeouts [still pace connections](bug-bulk-timeouts-pace-connections.md) while the process is overloaded too.
 
 ## Second reading
 
