@@ -55,3 +55,11 @@ With a memory budget of 128 MiB at both sites, more pages get a 429: 231 instead
 | It accepts a higher external version that follows the tail | Right: it applies only to a write during the recovery, which may follow the merged one |
 | The test of disk images also restores the controller | It had lost the case of the node alone, which `TestStandbyStopsAfterTheSourceAcceptsTheLossOfAnOldDisk` restores |
 | `TestUsersAndSettingsFollowAFailoverAndAFailback` | It fails for each of three mutations: no deletion, no replacement and no takeover at a failback |
+
+## Second reading of the tail's merge of users
+
+Another model-run reader found no race. Each command is conditional on the users that it changes and on earlier replicated metadata, and all indices of a source share the copied version.
+`TestPlanUserTailKeepsTheNewSitesChanges` now checks eight combinations of changes at the two sites. These limits were only read, and not run on processes:
+
+- Deleted users leave no record. A user that the old site created, or deleted and created again, within the lag is therefore copied even if the new site has deleted that name. [The guide](../docs/standby.md#recover-the-tail) says so.
+- If the old site's state is older than the copied one, as after a return to disk images, no user is merged, and no warning mentions the users.
