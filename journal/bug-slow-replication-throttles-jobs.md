@@ -8,4 +8,4 @@
 
 **No fix was attempted.** That bound could apply only while the limit on requests in flight is active.
 
-**Test.** `tests/knownbugs/testdata/gaps/slow-replication-throttles-jobs/repro.py` is expected to fail. With a round trip of 30 ms, a backup ran at 15.6 MiB/s. With `--control`, which sets `--max-queue-delay=200ms`, it ran at 58 MiB/s. The script measures no rebuild.
+**Test.** `tests/knownbugs/testdata/gaps/slow-replication-throttles-jobs/repro.py` is expected to fail. With a round trip of 30 ms, a backup ran at 15.6 MiB/s. With `--control`, which sets `--max-queue-delay=200ms`, it ran at 30 and 58 MiB/s on a busy machine. The script measures no rebuild.
