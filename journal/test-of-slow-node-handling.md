@@ -25,9 +25,11 @@ The packages `failover`, `placement` and `linkmonitor` pass under the race detec
 | The model with the same mean steal on all nodes | No handoff without steal. With 4.5 of 8 cores stolen, 3,000 to 3,856 handoffs in 120 s gained 5 to 12% of the latency. **They do not end**, and the model has no cost for them |
 | Nine processes, a rack down, and a primary cut off from its peers. In 3 of 4 runs its sending was first limited to 55 to 100 kB/s | Its primaries moved within 1.1 s, and the longest wait was 1.4 s |
 | The same with 30 kB/s, and no cut | The node lost its primaries too |
+| The cut while all syncs take 130 to 250 ms longer, with and without a lost rack | Its primaries moved within 1.1 s in 6 of 7 runs. In the seventh, some had been replaced before the cut, for an unrecorded cause, and the last ones were within 2 s after it |
+| Three slow disks, and the leader killed six times, with and without a lost rack | The shares stayed stable, the balance returned, and the idle cluster then had no change. The longest wait was 0.17 s, and all 70,426 writes were read back |
 | A rack down, and a second node paused | The longest wait was 0.68 s |
 
-In the model, a latency report at most 200 ms before a removal request refutes the isolation until the requests are renewed. No run on processes showed such a delay. Their links dropped packets, and had no long queue.
+In the model, a latency report at most 200 ms before a removal request refutes the isolation until the requests are renewed. No run on processes showed such a delay. None had a long queue in the network.
 
 **Fixed.** The leader logged the cause "is slow" when it declared a slow node down for its stalled disk. `TestSlowNodeIsDeclaredDownForItsStalledDisk` failed without the fix.
 
@@ -40,5 +42,6 @@ A shard with fewer usable copies than `min_in_sync_copies` gets a rebuild withou
 When that member is added back, the new copy is dropped. 1,231 failures followed an addition within 150 ms, and 127 others a handoff or promotion, whose new term cancels a transfer too.
 The log does not name each addition's shard, and additions were frequent, so that link is inferred from the code.
 
-**Promotions without a node down remain.** For 5,389 of 7,871 promotions, the old primary's node was not declared down within 3 s. They concerned 14 nodes.
-The leader does not log why a node is degraded, so we cannot tell false verdicts of isolation from the stalled disks of nodes that a shard needed.
+**Promotions without a node down remain.** For 5,389 of 7,871 promotions, the old primary's node was not declared down within 3 s. They came in 54 bursts, on 14 nodes.
+Some followed removals on that node itself, as a stalled disk would cause. Others followed removals on five or more of its peers, which is the evidence of isolation.
+So saturated primaries are probably still taken for isolated ones. The leader does not log why a node is degraded, and no small run reproduced it reliably.
