@@ -10,13 +10,11 @@ import (
 	"syncset/internal/config"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/tools/bench"
-	"syncset/internal/tools/client"
 )
 
 const (
-	restoredIndexName      = IndexName + "-restored"
-	deletionCount          = 500
-	maxRewriteAttemptCount = 3
+	restoredIndexName = IndexName + "-restored"
+	deletionCount     = 500
 )
 
 func init() {
@@ -44,45 +42,15 @@ type backgroundPhase struct {
 	startTime, endTime time.Time
 }
 
-// sendRequest fails unless the request succeeds on every copy. A force merge counts a copy that is out of sync
-// as failed, without a reason, so it is repeated after waitForGreen.
-func (p *backgroundPhase) sendRequest(ctx context.Context, nodeClient *client.Client, waitForGreen func() error) error {
-	var body any
-	if p.body != nil {
-		body = p.body
-	}
-	for attemptCount := 1; ; attemptCount++ {
-		var response struct {
-			Shards struct {
-				Failed   int
-				Failures []map[string]any
-			} `json:"_shards"`
-			Snapshot struct{ Shards struct{ Failed int } }
-		}
-		switch err := nodeClient.SendJSON(ctx, p.method, p.path, body, &response); {
-		case err != nil:
-			return err
-		case response.Snapshot.Shards.Failed > 0:
-			return fmt.Errorf("the %s failed on %d shards", p.name, response.Snapshot.Shards.Failed)
-		case response.Shards.Failed == 0:
-			return nil
-		case len(response.Shards.Failures) > 0 || attemptCount == maxRewriteAttemptCount:
-			return fmt.Errorf("the %s failed on %d copies in attempt %d: %v", p.name, response.Shards.Failed, attemptCount, response.Shards.Failures)
-		}
-		if err := waitForGreen(); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *Session) waitForCopies(ctx context.Context, countPerShard int) error {
-	_, err := s.WaitForStatus(ctx, fmt.Sprintf("%d copies per shard", countPerShard), func(status *operations.Status) bool {
-		return status.Health == "green" && countCopies(status) == countPerShard*status.Shards.Total
-	})
-	return err
-}
-
 func (s *Session) listBackgroundPhases(ctx context.Context) []*backgroundPhase {
+	waitForCopies := func(countPerShard int) func() error {
+		return func() error {
+			_, err := s.WaitForStatus(ctx, fmt.Sprintf("%d copies per shard", countPerShard), func(status *operations.Status) bool {
+				return status.Health == "green" && countCopies(status) == countPerShard*status.Shards.Total
+			})
+			return err
+		}
+	}
 	// No API reports the end of a deletion. This is its duration at the engine's lowest rate.
 	deletionDuration := time.Duration(s.Options.ShardCount) * time.Duration(s.Options.CopySize/(256*config.MiB)) * time.Second
 	return []*backgroundPhase{
@@ -91,13 +59,13 @@ func (s *Session) listBackgroundPhases(ctx context.Context) []*backgroundPhase {
 		{
 			name: "restore", method: http.MethodPost, path: "/_snapshot/backups/first/_restore?wait_for_completion=true",
 			body:       map[string]any{"indices": IndexName, "rename_pattern": ".+", "rename_replacement": restoredIndexName},
-			waitForEnd: func() error { return s.waitForCopies(ctx, 1+ReplicaCount) },
+			waitForEnd: waitForCopies(1 + ReplicaCount),
 		},
 		{name: "deletion", method: http.MethodDelete, path: "/" + restoredIndexName, waitForEnd: func() error { return SleepFor(ctx, deletionDuration) }},
 		{
 			name: "rebuild", method: http.MethodPut, path: "/" + IndexName + "/_settings",
 			body:       map[string]any{"number_of_replicas": ReplicaCount + 1},
-			waitForEnd: func() error { return s.waitForCopies(ctx, 2+ReplicaCount) },
+			waitForEnd: waitForCopies(2 + ReplicaCount),
 		},
 	}
 }
@@ -131,8 +99,21 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 	phases := s.listBackgroundPhases(ctx)
 	for _, phase := range phases {
 		phase.startTime = s.AddAnnotation("%s starts", phase.name)
-		if err := phase.sendRequest(ctx, operator.Client, func() error { return s.waitForCopies(ctx, 1+ReplicaCount) }); err != nil {
+		var response struct {
+			Shards struct {
+				Failed   int
+				Failures []map[string]any
+			} `json:"_shards"`
+			Snapshot struct{ Shards struct{ Failed int } }
+		}
+		var body any
+		if phase.body != nil {
+			body = phase.body
+		}
+		if err := operator.Client.SendJSON(ctx, phase.method, phase.path, body, &response); err != nil {
 			return err
+		} else if failedCount := response.Shards.Failed + response.Snapshot.Shards.Failed; failedCount > 0 {
+			return fmt.Errorf("the %s failed on %d shards: %v", phase.name, failedCount, response.Shards.Failures)
 		}
 		if phase.waitForEnd != nil {
 			if err := phase.waitForEnd(); err != nil {
