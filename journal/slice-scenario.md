@@ -57,7 +57,7 @@ Writes then dropped to as few as 15,600/s, and the generator's send delay made u
 
 ## The shared disk, measured
 
-Two shorter runs on such machines sampled the disk. The first, of `44466c2`, had 4.5 GB per node, and phases of 40, 50 and 40 s. The second had [pacing](background-pacing.md), [segment reuse](segment-reuse.md), 3.2 GB per node, and phases of 135, 45 and 45 s.
+Two shorter runs on such machines sampled the disk. The first, of `44466c2`, had 4.5 GB per node, and phases of 40, 50 and 40 s. The second, of `909cda1`, had [pacing](background-pacing.md), [segment reuse](segment-reuse.md), 3.2 GB per node, and phases of 135, 45 and 45 s.
 It also rotated through [variants of the event loop](stripes.md#variants-at-the-slices-load). Nothing was lost or wrong, and a node's resident size peaked at 918 MiB in both, with a budget of 1 GiB.
 
 | p99 of single writes; of reads, ms | Healthy | Zone down, with the backup | After its return | Backup; catch-up |

@@ -6,7 +6,7 @@ A model-run test of [the stable reaction to slow nodes](stable-slow-node-handlin
 
 | Change | Verdict |
 |---|---|
-| The scenario `background-work` repeats `_forcemerge` | **Weaker.** It now passes if a rewrite gets a healthy copy removed, twice at most. A failed merge still fails it. The response cannot tell that from a busy machine's removal, so it stays |
+| The scenario `background-work` repeats `_forcemerge` | **Weaker.** It now passes if a rewrite gets a healthy copy removed, twice at most. A failed merge still fails it. The response cannot tell that from a busy machine's removal. The retry is reverted. Without it, the test failed once, at a load average of 204 on 32 cores |
 | `TestRecoverClusterUnderLoad` writes to its new index | As strict. The missing copy is no bug: a creation does not wait until each copy is on disk, and [the refusal is right](bug-recovery-refuses-after-creation.md). The test no longer sets `blocks.write` at the creation |
 | The standby's `mayFollowTail` | Weaker only for a higher external version that is written during the recovery, where both outcomes are correct. A planted test keeps the other cases |
 | Five times the timeouts under the race detector | Weaker in that build only. CI runs the same tests without it, at the old limits |
