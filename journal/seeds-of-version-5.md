@@ -46,3 +46,8 @@ A node that is already marked, and stops before it has saved its new incarnation
 ## What the seeds do not show
 
 Each kind of failure occurred once in 200,000 seeds, and the unsafe case of the marks never did. So other kinds of that frequency probably remain.
+
+## With stripes, aliases and the new placement
+
+Seeds 1 to 200,000 ran again at `f639517`. **One fails, and is open.** In seed 115935 the leader drops one of a shard's two recovering copies, and the check of placement finds that the shard has lost a rack by that.
+Its three in-sync copies stay, so no write is at risk. Whether the planner or the check is wrong has not been examined. `go test ./tests/simulation -run TestReplay -seed 115935` repeats it.
