@@ -5,7 +5,7 @@ The [manual](../README.md#documentation) describes the product today.
 
 ## Bugs
 
-Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The manual lists [the open ones](../docs/known-issues.md). The files `test-of-AREA-fixes.md`, also with an ordinal in front, record model-run attempts to break the fixes.
+Each bug that was found in `99148f8` or later has a file in [`bugs/`](bugs). The manual lists [the open ones](../docs/known-issues.md). The files in [`tests/`](tests) record model-run attempts to break changes and fixes.
 
 - [Bugs that the unreleased work had found](fixes-from-unreleased-work.md)
 - [The leads of cluster version 5](leads-of-version-5.md)
@@ -14,7 +14,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The manu
 - [Contradictions between documents](contradictions.md)
 - [Loosened checks of the simulator](restored-simulator-checks.md)
 - [Loosened checks on real processes](restored-checks.md)
-- [A second reading of the changed tests](second-reading-of-changed-tests.md)
+- [A second reading of the changed tests](tests/second-reading-of-changed-tests.md)
 - [The result of each lead](leads.md)
 
 ## Replication
@@ -68,7 +68,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The manu
 - [Partitions: the storage engine, expiry by file and stored filters](partitions.md)
 - [The storage engine of `c95852f`](engine.md)
 - [One engine](one-engine.md)
-- [Full nodes](full-nodes.md), [their review](review-of-full-nodes.md) and [their port](full-nodes-port.md)
+- [Full nodes](full-nodes.md), [their review](tests/review-of-full-nodes.md) and [their port](full-nodes-port.md)
 - [Rebuilds that send only what is missing](rebuilds.md)
 - [Lookups beyond the memory budget](key-filters.md)
 - [The engine's budgets: memory, disk space and written bytes](engine-budgets.md)
@@ -164,33 +164,33 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The manu
 
 ## Independent checks and reviews (model-labelled)
 
-- [A second reading of cluster version 5](second-reading-of-version-5.md)
-- [A test of log copies](test-of-log-copies.md)
-- [A test of searches by fields](test-of-queries.md)
-- [A test of secondary indexes](test-of-secondary-indexes.md)
-- [A test of the write path](test-of-the-write-path.md)
-- [A test of the status, the upgrade and the engine's port](test-of-status-and-upgrade.md)
-- [A test of placement and scheduling](test-of-placement-and-scheduling.md)
-- [A test of the term lineage, the floor and retention](test-of-lineage-and-retention.md)
+- [A second reading of cluster version 5](tests/second-reading-of-version-5.md)
+- [A test of log copies](tests/log-copies.md)
+- [A test of searches by fields](tests/queries.md)
+- [A test of secondary indexes](tests/secondary-indexes.md)
+- [A test of the write path](tests/the-write-path.md)
+- [A test of the status, the upgrade and the engine's port](tests/status-and-upgrade.md)
+- [A test of placement and scheduling](tests/placement-and-scheduling.md)
+- [A test of the term lineage, the floor and retention](tests/lineage-and-retention.md)
 - [Seeds of cluster version 5](seeds-of-version-5.md)
-- [A test of resumable rebuilds and of the early election](test-of-rebuilds.md)
-- [A test of aliases, write blocks and the migration](test-of-aliases-and-migration.md)
-- [A test of paged histories and of reads from the page cache](test-of-pages-and-cached-reads.md)
-- [A test of the disk allocator and of placement by load](test-of-disk-space-and-placement.md)
-- [A test of the standby site](test-of-standby.md)
-- [A test of the stripes, the admission of connections and the pacing of jobs](test-of-speed-work.md)
-- [A test of the handling of slow nodes](test-of-slow-node-handling.md)
-- [A test of recovery, salvage and retention](test-of-recovery.md)
+- [A test of resumable rebuilds and of the early election](tests/rebuilds.md)
+- [A test of aliases, write blocks and the migration](tests/aliases-and-migration.md)
+- [A test of paged histories and of reads from the page cache](tests/pages-and-cached-reads.md)
+- [A test of the disk allocator and of placement by load](tests/disk-space-and-placement.md)
+- [A test of the standby site](tests/standby.md)
+- [A test of the stripes, the admission of connections and the pacing of jobs](tests/speed-work.md)
+- [A test of the handling of slow nodes](tests/slow-node-handling.md)
+- [A test of recovery, salvage and retention](tests/recovery.md)
 - [Independent check](independent-check.md)
 - [A newcomer's walkthrough](newcomer-walkthrough.md)
-- [Review of changes to fault tests](review-of-test-changes.md)
-- [Review of the server changes](review-of-server-changes.md)
-- [Review of the fixes to access, the log, restores and tests](review-of-access-and-log-fixes.md)
-- [Review of backups](review-of-backups.md)
-- [Review of the engine and API fixes](review-of-engine-and-api-fixes.md)
-- [Review of the simplification](review-of-simplification.md)
-- [Review of the feed](review-of-the-feed.md)
-- [Review of slow nodes and background work](review-of-slow-machines.md)
+- [Review of changes to fault tests](tests/review-of-test-changes.md)
+- [Review of the server changes](tests/review-of-server-changes.md)
+- [Review of the fixes to access, the log, restores and tests](tests/review-of-access-and-log-fixes.md)
+- [Review of backups](tests/review-of-backups.md)
+- [Review of the engine and API fixes](tests/review-of-engine-and-api-fixes.md)
+- [Review of the simplification](tests/review-of-simplification.md)
+- [Review of the feed](tests/review-of-the-feed.md)
+- [Review of slow nodes and background work](tests/review-of-slow-machines.md)
 - [Checks on the finished code](final-checks.md)
 
 ## Figures of `c95852f`

@@ -22,7 +22,7 @@ A sample above 1.5 times the baseline plus 2 ms lowers the limit by 30%, or by h
 Above half of `--max-queue-delay`, which is 25 ms, a sample always counts as congested. The limit on requests in flight holds the latency near 50 ms, and without that bound the jobs would learn it as the baseline and take what the requests give up.
 
 Flushes, merges that lag, the rebuild of a shard that lacks copies and the validation of a damaged copy that its shard needs are urgent, and are not paced. Neither are deletions, which free space.
-Catch-ups have the same limit in a queue of their own. [A test](test-of-speed-work.md) found that they starved the jobs in a shared one.
+Catch-ups have the same limit in a queue of their own. [A test](tests/speed-work.md) found that they starved the jobs in a shared one.
 
 ## Bursts that jobs do not cause
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At twice the capacity, [clients that time out after 300 ms and reconnect](bug-short-timeouts-collapse-goodput.md) left 3 to 12% of it as goodput, and 1% with TLS.
+At twice the capacity, [clients that time out after 300 ms and reconnect](bugs/short-timeouts-collapse-goodput.md) left 3 to 12% of it as goodput, and 1% with TLS.
 The first request of each connection waited in order of arrival, so it was executed after its client had left. TLS handshakes had a second queue, with another order.
 
 ## Design

@@ -17,12 +17,12 @@ For these, the stronger statement should become true, or be shown to be impossib
 | K7 | Expiry is at most an eighth late | **Impossible** together with "never sooner": a leader cannot tell a long pause from a clock jump, so it counts neither. The guide names that delay |
 | K11 | Lost files never cause a wrong answer | True from `finalize-upgrade` on. Before it, the previous release must be able to open the directory, and it would leave the record of the log's range outdated |
 | K12 | A node repairs a lost catalog | True of a running node, also for both files: `TestValidationRepairsTheManifestAndTheCatalog`. A first rewording wrongly limited it to one. **Impossible** at a start without both: no other file says which copies were damaged or have lost their manifest, so serving from the rest could lose writes |
-| K14 | A gateway's clients do not wait for a slow node | **Impossible** for a shard that needs that copy for `min_in_sync_copies`, by P7, or [for a second rack](bug-slow-removal-leaves-one-rack.md). The page now says so |
+| K14 | A gateway's clients do not wait for a slow node | **Impossible** for a shard that needs that copy for `min_in_sync_copies`, by P7, or [for a second rack](bugs/slow-removal-leaves-one-rack.md). The page now says so |
 | K15 | Acknowledging on two copies ends at `--rebuild-delay` | **Impossible** together with the promise that a slow node does not set its shards' speed: a copy that is slower than its shard's writes catches up only if they slow down. `min_in_sync_copies: 3` chooses that. The guarantees now say what the README said |
 | K16 | `--memory-budget` is the process's memory | **Impossible** together with the limit of 100,000 connections, which hold 2.9 GB under any budget. Counting them would refuse clients that `99148f8` serves. The help now says what the API page said |
 
 One more bound comes from a fix. A primary cannot both remove a failed replica after `--failure-timeout` and keep a healthy one whose replies queue behind uploads for longer: until a reply
-arrives, it sees the same in both cases. Removing healthy copies leaves acknowledged writes on fewer disks, so [it waits longer](bug-saturated-link-removes-copies.md) while it has evidence of saturation.
+arrives, it sees the same in both cases. Removing healthy copies leaves acknowledged writes on fewer disks, so [it waits longer](bugs/saturated-link-removes-copies.md) while it has evidence of saturation.
 
 ## Wording
 

@@ -1,6 +1,6 @@
 # A floor for controllers
 
-**Problem.** A restarted controller learns from *k* peers what it may have forgotten. With [two old disks](bug-two-old-controller-disks-lose-entry.md), all *k* can lack a committed entry.
+**Problem.** A restarted controller learns from *k* peers what it may have forgotten. With [two old disks](bugs/two-old-controller-disks-lose-entry.md), all *k* can lack a committed entry.
 The nodes had seen that entry, but could only raise an alarm after it was overwritten. [The protocol](../docs/protocol.md#the-floor) has the rule that now uses their knowledge.
 
 ## How a floor names its Raft group

@@ -11,7 +11,7 @@ and one disk. `99148f8` and `41d822d` ran alternately, three times each. The rac
 | Longest wait at the rack's return, ms | 236, 73, 86 | 180, 113, 155 |
 | Operations per server CPU-second | 1,473, 1,424, 1,434 | 1,473, 1,448, 1,441 |
 
-The median is 1.6 times as high. The cause is very probably [the second sync of each log batch](bug-last-log-batch.md), which alone raised it by a similar factor on a busy machine; no other fix was timed by itself.
+The median is 1.6 times as high. The cause is very probably [the second sync of each log batch](bugs/last-log-batch.md), which alone raised it by a similar factor on a busy machine; no other fix was timed by itself.
 The first run of `99148f8` lost 1.8% of its CPU time to other tenants, which may explain its 236 ms. The wait at the return is otherwise longer than before, and has not been profiled.
 
 `leader-crash` and `resync-behind` ran likewise, with `--nodes 30 --rate 10000 --connections 2000 --duration 5s`, and lost nothing. Other tenants took CPU time in five of the six runs.
@@ -49,7 +49,7 @@ The same command ran with the fixes up to `5f914ca`, and lost nothing. The media
 
 ## With commit records
 
-[The second round of a write](bug-crash-after-commit-suppresses-alarm.md) doubles the median again, to 3.4 to 3.9 times that of `99148f8`. `e5c1eac` has every fix. Both commands ran as above, and no run lost a write or gave a wrong answer.
+[The second round of a write](bugs/crash-after-commit-suppresses-alarm.md) doubles the median again, to 3.4 to 3.9 times that of `99148f8`. `e5c1eac` has every fix. Both commands ran as above, and no run lost a write or gave a wrong answer.
 
 | 20 nodes, `rack-crash` | `99148f8` | `e5c1eac` |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Five pieces of code each measured the disk and decided alone: merges, incoming copies, the startup reserve, the flush reserve and the log's limit. A merge and a rebuild could be admitted into the same bytes.
-The rebuild had the higher floor, so it failed first, and deleted what it had received. Two open bugs, about [the reserve](bug-unflushed-writes-leave-no-reserve.md) and [small copies](bug-small-stale-copies-keep-disk-full.md), were wrong priorities between such owners.
+The rebuild had the higher floor, so it failed first, and deleted what it had received. Two open bugs, about [the reserve](bugs/unflushed-writes-leave-no-reserve.md) and [small copies](bugs/small-stale-copies-keep-disk-full.md), were wrong priorities between such owners.
 
 ## Design
 
@@ -21,7 +21,7 @@ An allocation counts the unwritten bytes of those with its own or a higher prior
 **Wrong guess.** The first version capped the copies' claim at the current spare space. A running merge lowers that space itself, so it was never revoked. A unit test found it. The space is now divided as if no merge had written yet.
 
 The build of a secondary index has no size estimate. It has the lowest priority, and after a revocation asks for a quarter more than it had written.
-At first it had no allocation, which [a test](test-of-disk-space-and-placement.md) showed to be harmful.
+At first it had no allocation, which [a test](tests/disk-space-and-placement.md) showed to be harmful.
 
 ## Results
 

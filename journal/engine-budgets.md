@@ -45,7 +45,7 @@ The first version still exceeded the budget in five ways:
 | 1,067, `_mget` of 2,000 documents of 100 KiB without sources | Chunks just below the threshold, in 25 goroutines for each of 32 workers | All reads share 64 additional goroutines, and an idle view keeps no such chunk. Then 462 |
 | 778, `_mget` of 200 such documents | Results of up to 4 MiB from 32 workers waited for the event loop, which charges them | A result above 512 KiB is read by the scan workers |
 
-Some costs remained, which [the review](review-of-engine-and-api-fixes.md) addresses. A large `_mget` now shares two workers with scans. With 100 clients that retry at once, nearly every `_mget` of 2,000 documents of 100 KiB is refused.
+Some costs remained, which [the review](tests/review-of-engine-and-api-fixes.md) addresses. A large `_mget` now shares two workers with scans. With 100 clients that retry at once, nearly every `_mget` of 2,000 documents of 100 KiB is refused.
 A search without a routing value loads the first hits of every shard. With 48 shards of 15 MiB documents most such searches are refused or time out, within the budget.
 With replicas that lag, each shard can also hold one updated document until it commits. That case was not measured.
 

@@ -4,7 +4,7 @@
 
 A longer retention revoked the expiries that were due, but its answer waited for no primary. So each primary had to prove that its state was recent, and to hide what it could no longer revoke.
 That took a barrier per expiry, a validity period that grew on slow links, a record of each shard's term, and three rules that held requests.
-[A round trip above 6 s still stopped all expiry](bug-slow-barrier-stops-expiry.md), and [a lone survivor could still return documents that vanished later](bug-hidden-expiry-returns-after-failover.md).
+[A round trip above 6 s still stopped all expiry](bugs/slow-barrier-stops-expiry.md), and [a lone survivor could still return documents that vanished later](bugs/hidden-expiry-returns-after-failover.md).
 
 ## Design
 

@@ -92,7 +92,7 @@ That change was not measured by itself on an idle machine.
 
 ### Twice the capacity
 
-`overload` on three cores of a busy machine served 0.81 of the capacity, against 0.72 before, in one run each. The target of 0.9 was not tested on an idle machine. With short client timeouts [it still collapses](bug-short-timeouts-collapse-goodput.md).
+`overload` on three cores of a busy machine served 0.81 of the capacity, against 0.72 before, in one run each. The target of 0.9 was not tested on an idle machine. With short client timeouts [it still collapses](bugs/short-timeouts-collapse-goodput.md).
 
 ## The write buffer's index
 

@@ -68,7 +68,7 @@ for large ranges on a node. Through a gateway both targets hold.
 
 - **A finished window is not a complete copy.** It omits a key that is written again meanwhile. If a restore then loses that write, the consumer has no row to undo, and its position is past the surviving version.
   A cursor now keeps the window's start until it has passed the last entry that the window saw. Likewise a first pass never sees a purged tombstone, whose document a restore can bring back. One bound per cursor
-  covered that, until [the review](review-of-the-feed.md) replaced it by one per shard.
+  covered that, until [the review](tests/review-of-the-feed.md) replaced it by one per shard.
 - **A wait that read again after every pass spun** when a reply was inconsistent: 47 million reads in a minute against a test's stub. It now does so only for a shard without a requested notice.
 - **The simulator found a false 410**: a node that did not know of the finalization advanced a cursor and kept its old term.
 - **A mutation went undetected** once the term also revealed the loss in its scenario. The scenario now adds a term and trims the log.

@@ -5,20 +5,20 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 
 | Bug | In `99148f8` | Result |
 |---|---|---|
-| A gateway joins another sender's request, or makes its retry report a write that was not stored | Shown | [Fixed](bug-gateway-falsifies-retry.md) |
-| `export --from-opensearch` sends the cluster's password | Shown | [Fixed](bug-export-sends-cluster-password.md) |
-| The leader panics after placing a busy shard | Shown | [Fixed](bug-placement-of-busy-shard-panics.md) |
-| A hung repository mount exhausts a node's threads | Shown | [Fixed](bug-hung-mount-exhausts-threads.md) |
-| Slow controller disks prevent elections | Shown | [Fixed](bug-slow-controller-disk-prevents-election.md) |
-| `status` calls a shard with a full replica writable; the rehearsal fails at its full disk | Shown; read | [Fixed](bug-full-replica-reported-writable.md) |
-| One full disk stops its shards until an operator acts | Shown | [Fixed](bug-full-disk-stops-its-shards.md), and [without the rebuild delay](bug-full-replica-disk-refuses-writes.md) |
-| `verify` fails for shards whose configuration changes | Shown | [Fixed](bug-verify-restarts-on-handoff.md) |
-| Nodes accept any nesting from a gateway | Shown | [Fixed](bug-gateway-nesting-not-validated.md) |
-| A starting node holds its clients | Shown | [Fixed](bug-starting-node-holds-clients.md) |
-| A replica's return makes its primary count as isolated | Shown | [Fixed](bug-returning-replica-isolates-primary.md) |
-| Nodes on probation block a slow node's verdict | Shown | [Fixed](bug-probation-blocks-slow-verdict.md) |
-| A repeated `remove-controller` or `add-controller` reports a failure | Shown; read | [Fixed](bug-repeated-controller-change-fails.md) |
-| A deposed leader with a hung disk reports that it leads | Shown | [Fixed](bug-hung-leader-reported-as-leader.md) |
+| A gateway joins another sender's request, or makes its retry report a write that was not stored | Shown | [Fixed](bugs/gateway-falsifies-retry.md) |
+| `export --from-opensearch` sends the cluster's password | Shown | [Fixed](bugs/export-sends-cluster-password.md) |
+| The leader panics after placing a busy shard | Shown | [Fixed](bugs/placement-of-busy-shard-panics.md) |
+| A hung repository mount exhausts a node's threads | Shown | [Fixed](bugs/hung-mount-exhausts-threads.md) |
+| Slow controller disks prevent elections | Shown | [Fixed](bugs/slow-controller-disk-prevents-election.md) |
+| `status` calls a shard with a full replica writable; the rehearsal fails at its full disk | Shown; read | [Fixed](bugs/full-replica-reported-writable.md) |
+| One full disk stops its shards until an operator acts | Shown | [Fixed](bugs/full-disk-stops-its-shards.md), and [without the rebuild delay](bugs/full-replica-disk-refuses-writes.md) |
+| `verify` fails for shards whose configuration changes | Shown | [Fixed](bugs/verify-restarts-on-handoff.md) |
+| Nodes accept any nesting from a gateway | Shown | [Fixed](bugs/gateway-nesting-not-validated.md) |
+| A starting node holds its clients | Shown | [Fixed](bugs/starting-node-holds-clients.md) |
+| A replica's return makes its primary count as isolated | Shown | [Fixed](bugs/returning-replica-isolates-primary.md) |
+| Nodes on probation block a slow node's verdict | Shown | [Fixed](bugs/probation-blocks-slow-verdict.md) |
+| A repeated `remove-controller` or `add-controller` reports a failure | Shown; read | [Fixed](bugs/repeated-controller-change-fails.md) |
+| A deposed leader with a hung disk reports that it leads | Shown | [Fixed](bugs/hung-leader-reported-as-leader.md) |
 | The manual omits `undrain`, a new node's backup flags, a removed node's unit and the gateway's user | Read | Fixed in the manual |
 | A read error during a start deletes manifests | Yes | Already known |
 | A failed `Stat` creates `log.range` | Read | Already fixed with the log's other bugs |
@@ -27,12 +27,12 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 | A copy that cannot keep up is never added back | Yes | Already known, as a lead |
 | A leader with a slow disk or network stays the leader | Yes | Already known, as a lead |
 | Healthy nodes get slow verdicts; connecting clients get a node evicted | Yes | Already known |
-| Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Most removals fixed; **open** in part](bug-saturated-link-removes-copies.md) |
-| A leader that is being cut off evicts a healthy rack | Shown | [Fixed](bug-cut-off-leader-evicts-rack.md) |
+| Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Most removals fixed; **open** in part](bugs/saturated-link-removes-copies.md) |
+| A leader that is being cut off evicts a healthy rack | Shown | [Fixed](bugs/cut-off-leader-evicts-rack.md) |
 | A restarted node reports a stalled disk for under a second | Shown | **Open**; the check is known, but not what delays it. With a build that logs the checks, it showed in one of 60 restarts with 1,000 copies and 1,500 requests a second, and in none of 68 with 2,000. The disk's checks were clear: one iteration of the event loop exceeded the failure timeout of 600 ms, in three heartbeats about 2.5 s after the start, and the leader declared the node down. The cluster became green again by itself. Other tests overloaded the machine (a load average of 148 on 32 cores two minutes later), so a lack of CPU is likely, but unproven. In the last 27 of those restarts, no heartbeat found an iteration older than 150 ms. It costs time and no write |
-| A policy's run that is abandoned as it starts is listed as `FAILED` | Shown | [Fixed](bug-abandoned-policy-run-is-failed.md) |
-| Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Shown | [Fixed](bug-restore-failure-outlasts-cause.md) |
-| Cut-off gateways cause elections while the leader pauses | Shown | [Fixed](bug-cut-off-gateway-causes-elections.md) |
+| A policy's run that is abandoned as it starts is listed as `FAILED` | Shown | [Fixed](bugs/abandoned-policy-run-is-failed.md) |
+| Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Shown | [Fixed](bugs/restore-failure-outlasts-cause.md) |
+| Cut-off gateways cause elections while the leader pauses | Shown | [Fixed](bugs/cut-off-gateway-causes-elections.md) |
 | 1,000 starting gateways delay a node's restart | Read | **Open.** It costs time. That work's fix is part of its new distribution |
 | Bulk uploads stay at their smallest window during a slowdown with another cause | Read | Not a bug: it is the throttle's design, which a test requires |
 | `verify` and `_forcemerge` wait at most an hour; an interrupted rebuild starts again; the defaults suit small nodes | Read | Not bugs: limits and speed |
@@ -48,4 +48,4 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 All four tests in that work's `tests/simulation/saturation_test.go` fail on `99148f8`, once the simulator has their `frameByteTime`. In three, a saturated node is called slow and 120 or more copies are removed. No write is lost.
 
 Its fix was not ported whole, because it weakens three documented rules. A primary waits up to nine times `--failure-timeout` for a replica, a recovering copy can slow its shard's writes, and a busy node that is late is not called slow.
-That work measured waits of 8.7 s with it. [A smaller fix](bug-saturated-link-removes-copies.md) has the first and the third change.
+That work measured waits of 8.7 s with it. [A smaller fix](bugs/saturated-link-removes-copies.md) has the first and the third change.

@@ -29,7 +29,7 @@ These options were compared by reasoning only.
 - **Redaction works on the encoded delta,** once per list of administered patterns. It needs no base state, and 1,000 gateways still share one encoding.
 
 Reading the handlers with a dishonest sender in mind found two more ways to stop a shard or a node: an attempt that ends inside an atomic group, and an index with a `routing_shard_count`
-of zero. Both are refused; neither was reproduced. [The review](review-of-access-and-log-fixes.md#faults) searched other malformed content systematically.
+of zero. Both are refused; neither was reproduced. [The review](tests/review-of-access-and-log-fixes.md#faults) searched other malformed content systematically.
 
 ## What remains
 

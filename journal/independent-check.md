@@ -69,7 +69,7 @@ and [the minimum](raised-minimum.md).
    keep serving, so the deletion's answer was what was wrong. It now waits until one member of each shard has the new state, which stops
    the primary, and otherwise has `"acknowledged": false`. Refusing the deletion instead would make an index with lost nodes undeletable.
    A member that was removed just before the deletion committed could still confirm for the others, until
-   [a later review](review-of-test-changes.md). Test: `TestIndexDeletionIsAcknowledgedOnlyOnceItsShardsStopServing`. The workload now stops using a name after a deletion
+   [a later review](tests/review-of-test-changes.md). Test: `TestIndexDeletionIsAcknowledgedOnlyOnceItsShardsStopServing`. The workload now stops using a name after a deletion
    that is not acknowledged, as `docs/api.md` requires.
 2. **A history can omit a new index.** Under the same partition, `scans-*` returned one of two acknowledged scans. To exclude that, each search would
    need the control plane, against P5. The journal knew of the window; the manual did not. Now it does.

@@ -1,7 +1,7 @@
 # The leads of cluster version 5
 
-This is a model-run follow-up of [the second reading](second-reading-of-version-5.md), and of the leads without a script in the files `test-of-*.md`.
-The findings on log copies have [their own entry](bug-accept-data-loss-skips-log-copy.md).
+This is a model-run follow-up of [the second reading](tests/second-reading-of-version-5.md), and of the leads without a script in `tests/`.
+The findings on log copies have [their own entry](bugs/accept-data-loss-skips-log-copy.md).
 
 ## The simulator's exemptions
 
@@ -40,4 +40,4 @@ These were judged by reading. None loses data or gives a false answer within the
 | `wait_for_active_shards=2` does not count a log copy | It only waits longer |
 | Imports through a primary of 0.4.0, and recoveries at version 4 | They end with `finalize-upgrade` |
 | The image of a removed first controller may lead alone | The nodes' [floor](controller-floor.md) and their check of lost entries cover it |
-| The open items of the tests of the identity, follow-up, request and last fixes | Those that lost data have a `bug-*.md` entry with a fix |
+| The open items of the tests of the identity, follow-up, request and last fixes | Those that lost data have an entry in `bugs/` with a fix |

@@ -54,4 +54,4 @@ The model's senders move in step, and never showed it. With the fix, one run on 
 
 ## The shared backoff
 
-The large writes that a shard refuses now retry in the order of their refusals, and a first attempt no longer postpones them. The unfairness that [a review](second-reading-of-version-5.md#the-shared-backoff) predicted showed only with a stream of new batches that were always refused: other retries then never got a turn.
+The large writes that a shard refuses now retry in the order of their refusals, and a first attempt no longer postpones them. The unfairness that [a review](tests/second-reading-of-version-5.md#the-shared-backoff) predicted showed only with a stream of new batches that were always refused: other retries then never got a turn.

@@ -54,7 +54,7 @@ A copy of 10 GB and 200,000 seeds have not been run.
 
 ## Limits
 
-[A test by someone else](test-of-log-copies.md) removed four earlier limits, and lists others.
+[A test by someone else](tests/log-copies.md) removed four earlier limits, and lists others.
 
 - A primary's log is kept from `log_start` on only while its disk has space. Without it, the shard waits for the rebuild if its log copy fails.
 - A log copy's node copies its entries forward whenever the log is trimmed, and keeps the whole log once they are more than half of it.

@@ -26,7 +26,7 @@ We feared that the paced deletion of the outdated copy would truncate the shared
 
 The target reads each linked table to check its hash. A bad one fails that attempt, and the copy then links nothing more, since it would otherwise link the same file on each attempt. A damaged copy is not linked at all.
 
-With real processes, a node that missed 9% of a copy of 17.8 MB received 2.03 MB, or 11%. Partitions were 1 MiB. [A later test](test-of-rebuilds.md) measured copies of 300 MB, also with overwrites.
+With real processes, a node that missed 9% of a copy of 17.8 MB received 2.03 MB, or 11%. Partitions were 1 MiB. [A later test](tests/rebuilds.md) measured copies of 300 MB, also with overwrites.
 
 ## Runs instead of hashes
 
@@ -88,7 +88,7 @@ The longest waits of any request, from the kill until after the return, were 114
 
 ## What is not built
 
-- After [a purged deletion](bug-cleaned-partitions-are-sent-again.md), only equal files are kept.
+- After [a purged deletion](bugs/cleaned-partitions-are-sent-again.md), only equal files are kept.
 - The manifest of an interrupted transfer is in memory. If the target restarts and the primary changes, only equal files are kept.
 - On a disk without room for a second copy of the shard, the node still deletes the outdated copy first. It could report that copy's size as already received.
 - The target reads all of its base to check the hashes, so a return takes at least that long.

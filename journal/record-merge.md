@@ -6,8 +6,8 @@
 the ids of kept copies, and versions of at least 2^30. The `bug-salvage-*.md` files record the results, and most of those fixes left a narrower case open. Three remained in 0.4.0:
 
 - An import deleted an acknowledged document that two intact copies held, and exited with 0. A deposed primary's uncommitted deletion was recognized only while the next term's no-op was still in a log.
-- [A second file could not replace the first one's records](bug-second-salvage-import-is-rejected.md), because an import looked like a client's write.
-- [The updates of a copy that a recovery had lacked were rejected](bug-missing-copy-import-rejects-updates.md), because only term 1 was known to be common.
+- [A second file could not replace the first one's records](bugs/second-salvage-import-is-rejected.md), because an import looked like a client's write.
+- [The updates of a copy that a recovery had lacked were rejected](bugs/missing-copy-import-rejects-updates.md), because only term 1 was known to be common.
 
 ## Decision
 
@@ -27,7 +27,7 @@ A program merges a record by sending `version_type=merge` with an origin from `r
 | Concurrent writes with timestamps | A conflict, which `--prefer-higher-version` resolves | Taking 2^30 for a timestamp, which silently undid forced repairs and writes without a version. A flag on such records, which the next external write would clear |
 | The wire form | An external write whose position limit precedes every write | A new condition, with which a recovery would need `finalize-upgrade` and therefore every node |
 
-A merge of version 1 without an origin can replace nothing, so the role `create` allows it. That also fixed [the import for such users](bug-import-refuses-create-grant.md).
+A merge of version 1 without an origin can replace nothing, so the role `create` allows it. That also fixed [the import for such users](bugs/import-refuses-create-grant.md).
 
 ## What the model found
 
@@ -59,9 +59,9 @@ An ordinary write pays for one comparison, and 16 bytes in each write, entry and
 ## Limits
 
 - Two copies whose last 16 terms do not overlap, or whose shared terms have no ids, give conflicts instead of decisions.
-- Before `finalize-upgrade` a merge has no origin, so it only stores missing keys. A primary that still runs 0.4.0 let a higher timestamp win, until [a later test](test-of-request-and-merge-fixes.md) led to a fix.
+- Before `finalize-upgrade` a merge has no origin, so it only stores missing keys. A primary that still runs 0.4.0 let a higher timestamp win, until [a later test](tests/request-and-merge-fixes.md) led to a fix.
 - An index without replicas has no commit records, so the last acknowledged writes before a crash are listed as unconfirmed.
 - After several old disks, an entry that had committed, but that no salvaged copy has a commit record for, looks like a deposed primary's and is omitted. The simulator reached that in 1 of 15,000 seeds with forks (106667),
   where the write had not been acknowledged. Its check exempts exactly this case.
-- [A deletion whose tombstone was purged](bug-separate-salvage-revives-purged-deletion.md) has no line. A copy that missed it, and is salvaged separately or continued by `accept-data-loss`, keeps the document, unless its file is imported last. The import reports both cases.
+- [A deletion whose tombstone was purged](bugs/separate-salvage-revives-purged-deletion.md) has no line. A copy that missed it, and is salvaged separately or continued by `accept-data-loss`, keeps the document, unless its file is imported last. The import reports both cases.
 - The importer still takes versions of at least 2^30 for timestamps in export lines, because the procedures for mistakes and migrations promise that.

@@ -8,7 +8,7 @@ All runs were on a machine with a load average of 90 to 200 on 32 cores.
 The audit compared only the log positions of items that wrote something. One request in ten now has two to four items for one key, among them empty updates, and
 the search for a linearization keeps each request's order. An item without an answer can apply only before the later items.
 
-On `99148f8`, two runs of 90 s found [the reordered results](bug-retry-reorders-bulk-items.md) three times and twice. The same run on the fixed code found nothing.
+On `99148f8`, two runs of 90 s found [the reordered results](bugs/retry-reorders-bulk-items.md) three times and twice. The same run on the fixed code found nothing.
 Three altered records in `TestAlteredRecordsFail` passed the old search, and `TestSearchAgreesWithPorcupine` now has such requests.
 During an upgrade the clients send no empty update in a `_bulk`, because the previous releases have that bug.
 
@@ -17,7 +17,7 @@ During an upgrade the clients send no empty update in a `_bulk`, because the pre
 | Change | Verdict |
 |---|---|
 | `921b73d`: no `recover-cluster` in CI, and a retry with `--accept-data-loss` | Too loose: it accepted any risk on any temporary index. CI runs the scenario again, without a retry. The old check could not hold either, see below |
-| `921b73d`: the feed's 413 | Restored from the start of the finalization on. Before it, a node of `4e7be89` [still answers so](bug-large-group-blocks-feed-at-version-2.md) |
+| `921b73d`: the feed's 413 | Restored from the start of the finalization on. Before it, a node of `4e7be89` [still answers so](bugs/large-group-blocks-feed-at-version-2.md) |
 | `c53e40b`: 503 for an item of an applied group | It weakened a promise. Cluster version 4 stores such results. The endpoint test accepts that 503 no more, and the audit never did |
 | `34905ae`: any version after an expiry | The old check was wrong, since writes of unknown position can take the first versions. The new one was too loose. The version may now be at most one more than the number of those writes |
 | `68e4c5c`: an unanswered forced write lowers a version | Right, and limited to that write's key and version. Linearizability checks when it ran |

@@ -31,7 +31,7 @@ A node applies states in order, and saves some before it applies them. While suc
 | Authenticate against the state being applied, and make requests wait once that has taken 100 ms | Built. They get 503 after 2 s, or at once when readiness fails |
 
 The first version ended the wait with the slow state. The deletion was then still queued, so a client that kept retrying could get in as the disk recovered. The wait now ends with a linearizable read of the state version,
-or after 1 s without a control plane. A deletion can be hidden for the first 100 ms of a hang, so [its acknowledgement waits](review-of-access-and-log-fixes.md#faults) for the nodes.
+or after 1 s without a control plane. A deletion can be hidden for the first 100 ms of a hang, so [its acknowledgement waits](tests/review-of-access-and-log-fixes.md#faults) for the nodes.
 
 ## Password files
 

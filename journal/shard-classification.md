@@ -4,7 +4,7 @@
 
 | Case | It said | The truth |
 |---|---|---|
-| [Two of three nodes lose only the controllers](bug-status-red-while-writes-succeed.md) | Writes are refused | 200 of 200 succeeded |
+| [Two of three nodes lose only the controllers](bugs/status-red-while-writes-succeed.md) | Writes are refused | 200 of 200 succeeded |
 | Every process restarts, except one of three controllers | Healthy shards still serve | Every read got 503 |
 | Three controllers and three nodes are dead | 6 of 14 shards are refused | 12 refused writes |
 | The second of two killed nodes is not yet declared down | Run `accept-data-loss` | That was refused, which failed `TestAcceptDataLoss` now and then |
@@ -34,7 +34,7 @@ A primary with a failed member that does not reply answers at once. A silent nod
 **Limits.** `_cluster/health` keeps its documented colors, so a shard that has a primary but refuses reads is yellow there. Without a leader, a broken link between a primary and a replica that both
 answer the reporting node shows only in the rate of failed operations.
 
-A later test added [hung disks and relays](test-of-status-and-upgrade.md#the-status).
+A later test added [hung disks and relays](tests/status-and-upgrade.md#the-status).
 
 **Racks.** The warning depends on the sizes of the racks, not on the current placement, so `drain` can print it before a copy has moved. It is not a refusal, because replacing a rack passes through that layout.
 The limit for uneven racks is a ratio above 2, since a growing cluster has racks of 2, 1 and 1 nodes. A node becomes unready once it is drained, not when it starts draining:

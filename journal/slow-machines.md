@@ -2,7 +2,7 @@
 
 A write waits for all three copies, so one slow machine set every client's p99 for as long as it stayed slow. The only defence was a fixed limit of 50 ms per sync,
 which missed a disk at 49 ms and every network fault. [Failure detection](../docs/failure-detection.md#slow-nodes) describes today's behaviour, and
-[a review](review-of-slow-machines.md) lists more limits.
+[a review](tests/review-of-slow-machines.md) lists more limits.
 
 ## Design
 

@@ -1,6 +1,6 @@
 # Restoring the tests that were loosened
 
-[The fifth review](review-of-test-changes.md#fifth-review-changes-since-c95852f) found tests that were looser than at `c95852f`. All runs below were on a shared 32-core
+[The fifth review](tests/review-of-test-changes.md#fifth-review-changes-since-c95852f) found tests that were looser than at `c95852f`. All runs below were on a shared 32-core
 machine at a load average of 70 to 170.
 
 | Test | Now | Result |

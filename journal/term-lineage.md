@@ -7,9 +7,9 @@ starts again all create a second history, and a control plane with an old disk e
 
 | Consumer | Guess | What it missed |
 |---|---|---|
-| Catch-up | A read of the log, or the starts of the last 128 terms | [A lower term behind a trimmed log](bug-trimmed-log-suppresses-alarm.md), and any equal term number |
+| Catch-up | A read of the log, or the starts of the last 128 terms | [A lower term behind a trimmed log](bugs/trimmed-log-suppresses-alarm.md), and any equal term number |
 | A starting node | The origin in an unflushed no-op | A fork within one term, and a term that arrived as a snapshot |
-| `recover-cluster` | Counters of saved states, unsaved terms, and exemptions for restores | [Writes to a first attempt](bug-recovery-ignores-written-restore-attempt.md). It also [refused without a risk](bug-recovery-names-idle-restored-copy.md) |
+| `recover-cluster` | Counters of saved states, unsaved terms, and exemptions for restores | [Writes to a first attempt](bugs/recovery-ignores-written-restore-attempt.md). It also [refused without a risk](bugs/recovery-names-idle-restored-copy.md) |
 | The feed | Three comparisons of term numbers | Any equal term number |
 
 ## Decision
@@ -54,5 +54,5 @@ At seed 175824, a recovery lost an acceptance of data loss that no node had save
 - A seal reply has only a position. If a node of another history joins as a member, it can be promoted. The other copies then refuse it with an alarm and keep their data.
 - A node whose unsaved term is from another history no longer exits. Its copy raises the alarm, and `status` names it.
 - A restored index still decides by the snapshot's history id where a cursor of the original index resumes. Its primary then checks that cursor's term, if the snapshot must have it.
-  [A later fix](test-of-lineage-and-retention.md) covers a cluster that was started from images.
+  [A later fix](tests/lineage-and-retention.md) covers a cluster that was started from images.
 - A manifest grows by about 70 bytes per term.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-A shard knew the time only of each partition's end, and of tombstones only in its primary's memory. So [a shortened retention was late](bug-shortened-retention-is-late.md) by up to a sixteenth of the old one,
-and [a shard whose primary changed daily purged nothing](bug-tombstone-outlives-retention.md). A commit time in the feed and a restore to a time need the same information.
+A shard knew the time only of each partition's end, and of tombstones only in its primary's memory. So [a shortened retention was late](bugs/shortened-retention-is-late.md) by up to a sixteenth of the old one,
+and [a shard whose primary changed daily purged nothing](bugs/tombstone-outlives-retention.md). A commit time in the feed and a restore to a time need the same information.
 
 ## Design
 
@@ -13,7 +13,7 @@ and [a shard whose primary changed daily purged nothing](bug-tombstone-outlives-
 - **The stamp looks back.** It must be read after the commit, by a leader that has confirmed its quorum. One barrier per node and second serves all of its shards, and the stamp rides on the write that starts the next mark.
 - **An idle shard logs its last stamp** in one entry, about 3 s after its last write. If only tombstones need it, that waits for a minute. Without a retention or a tombstone there is no barrier and no entry.
 - **Thinning** merges neighbors that together span at most a sixteenth of their age, by both clocks. It is a function of the log, so all copies agree.
-  The primary exempts the marks from before a pause of the ages, which [had made a shortened retention late](test-of-lineage-and-retention.md).
+  The primary exempts the marks from before a pause of the ages, which [had made a shortened retention late](tests/lineage-and-retention.md).
 - **Counts.** Every replace and delete names the `seq_no` of its predecessor, so each mark's count is exact, and an expiry can end at any mark.
 - **Tombstones.** The retention clock now also runs while a node reports tombstones, with a tick every 30 s.
 

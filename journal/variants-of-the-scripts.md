@@ -17,7 +17,7 @@ Three long variants were not run on `99148f8`, and the others used today's `exam
 
 | Variant | Why |
 |---|---|
-| `feed-misses-reused-seq-no --flip`, with and without `--no-trim` | It needs a flipped bit to lose the last batch silently. That is [fixed](bug-last-log-batch.md): the only copy is reported as damaged, so the primary that the script waits for never comes. With an old disk as the cause of the loss, the script passes |
+| `feed-misses-reused-seq-no --flip`, with and without `--no-trim` | It needs a flipped bit to lose the last batch silently. That is [fixed](bugs/last-log-batch.md): the only copy is reported as damaged, so the primary that the script waits for never comes. With an old disk as the cause of the loss, the script passes |
 | `recovery-undoes-admin-change --fault=eio --change=minimum` | It requires a 200, although its description also accepts a change that is not acknowledged. A node now saves a changed `min_in_sync_copies` before it acts on it, and exits if that write gets EIO. The client gets no response |
 
 ## Replacements
@@ -44,10 +44,10 @@ Earlier fixes had changed a procedure or added a limit, and blamed the scripts. 
 
 | Script | Result |
 |---|---|
-| [`retention-recovery-overwrites-newer`](bug-retention-recovery-overwrites-newer.md) | Passes unchanged. The earlier commands keep later writes |
-| [`user-limit-exceeds-budget`](bug-user-limit-exceeds-budget.md) | Passes unchanged. Users share equal lists of grants |
-| [`deleted-index-recovery-drops-newer`](bug-deleted-index-recovery-drops-newer.md) | Still fails. The earlier import now rejects the line and exits with 1, which the script's description accepts but its code does not. The import cannot know which document is newer |
-| [`wrong-deletes-recovery-alters-documents`](bug-wrong-deletes-recovery-alters-documents.md) | Still fails. `jq` rounds the number and drops the version before the cluster sees the request |
+| [`retention-recovery-overwrites-newer`](bugs/retention-recovery-overwrites-newer.md) | Passes unchanged. The earlier commands keep later writes |
+| [`user-limit-exceeds-budget`](bugs/user-limit-exceeds-budget.md) | Passes unchanged. Users share equal lists of grants |
+| [`deleted-index-recovery-drops-newer`](bugs/deleted-index-recovery-drops-newer.md) | Still fails. The earlier import now rejects the line and exits with 1, which the script's description accepts but its code does not. The import cannot know which document is newer |
+| [`wrong-deletes-recovery-alters-documents`](bugs/wrong-deletes-recovery-alters-documents.md) | Still fails. `jq` rounds the number and drops the version before the cluster sees the request |
 
 ## Second reading
 

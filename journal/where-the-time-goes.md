@@ -58,14 +58,14 @@ and 74 million documents that were read back. **It missed every latency target a
 | Catch-up | 80% of the copies after 175 s | 19 s | No separate figures | 21%; 22%; 5%; 13%; 39% | 41%; 30% | Further stalled disks |
 
 The primaries stayed balanced, at 108 to 147 on each of 22 nodes. The leader still made 61 slow verdicts, 31,913 handoffs and 37,050 removals, and declared a node down 47 times, about half of them for a stalled disk. 1,397 transfers were cancelled.
-5,389 of its 7,871 promotions had no node that was declared down, so [saturated primaries may still be taken for isolated](test-of-slow-node-handling.md).
+5,389 of its 7,871 promotions had no node that was declared down, so [saturated primaries may still be taken for isolated](tests/slow-node-handling.md).
 
 **What stands in the way**, in order:
 
 1. **With a rack down, writes wait for the slowest of 16 disks.** One node's log syncs took 2.3 s on average, and up to 23 s. Its copies had to stay in sync, because each shard had only two, and [a log copy](log-copies.md) replaces only a copy that is down.
    Requests for its eighth of the shards then held the clients' connections, and all writes fell to as few as 20,000/s while reads kept their rate. A log copy for a very slow member would end that wait, and changes the protocol.
-2. **[A node whose disk stalls repeatedly is added back at once](bug-stalled-node-flaps.md).** One was declared down eight times in 27 s.
-3. **[A handoff restarts its shard's upload](bug-handoffs-restart-upload.md)**, so a backup does not finish while primaries keep moving.
+2. **[A node whose disk stalls repeatedly is added back at once](bugs/stalled-node-flaps.md).** One was declared down eight times in 27 s.
+3. **[A handoff restarts its shard's upload](bugs/handoffs-restart-upload.md)**, so a backup does not finish while primaries keep moving.
 4. **These hosts cannot show the target.** Even their reads have a p50 of 23 ms without a fault. The slice, on a machine without stolen time, has 8 ms.
 
 ## Three machines

@@ -21,7 +21,7 @@ var (
 
 // electionBackoff gives an election the time that its disks need to store their votes, since a fixed timeout could fail
 // them all. It uses their measured latency, and doubles the time after each failed election.
-// See journal/bug-slow-controller-disk-prevents-election.md.
+// See journal/bugs/slow-controller-disk-prevents-election.md.
 type electionBackoff struct {
 	// mutex also orders all changes of Raft's ReloadableConfig.
 	mutex sync.Mutex

@@ -43,7 +43,7 @@ func TestKnownIssuesPageListsExactlyTheBugsThatHaveAScript(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	var listedBugs []string
 	scripts := listScripts(t)
-	for _, match := range regexp.MustCompile(`journal/bug-([a-z0-9-]+)\.md`).FindAllStringSubmatch(string(page), -1) {
+	for _, match := range regexp.MustCompile(`journal/bugs/([a-z0-9-]+)\.md`).FindAllStringSubmatch(string(page), -1) {
 		listedBugs = append(listedBugs, match[1])
 		if scripts[match[1]] == "" {
 			t.Errorf("the known issue %s has no script", match[1])
@@ -51,7 +51,7 @@ func TestKnownIssuesPageListsExactlyTheBugsThatHaveAScript(t *testing.T) {
 	}
 	for bug := range scripts {
 		if !slices.Contains(listedBugs, bug) {
-			t.Errorf("docs/known-issues.md does not link to journal/bug-%s.md", bug)
+			t.Errorf("docs/known-issues.md does not link to journal/bugs/%s.md", bug)
 		}
 	}
 }
