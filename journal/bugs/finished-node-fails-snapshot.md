@@ -1,6 +1,6 @@
 # A node that had finished its uploads could still fail the snapshot
 
-**Found by** a model-run test of the fixes. A regression of `bug-lost-manifest-stalls-snapshot.md`.
+**Found by** a model-run test of the fixes. A regression of [lost-manifest-stalls-snapshot](lost-manifest-stalls-snapshot.md).
 
 **Trigger.** A node uploads its shards, and then gets 403 for 15 s while another node still uploads. The snapshot became `FAILED`. Before that fix it succeeded.
 

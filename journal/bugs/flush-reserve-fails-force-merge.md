@@ -1,6 +1,6 @@
 # `_forcemerge` failed for space that only the flush reserve held
 
-**Found by** a model-run test of the fixes. A regression of `bug-buffered-writes-block-expiry-on-full-disk.md`.
+**Found by** a model-run test of the fixes. A regression of [buffered-writes-block-expiry-on-full-disk](buffered-writes-block-expiry-on-full-disk.md).
 
 **Trigger.** 20 MiB of documents are buffered, and the disk has 10 MiB more than their flush, the merge and the watermark need. `_forcemerge` answered "the disk lacks space for a merge" in 4 of 16 attempts, and a second request succeeded. On `83201bd`, none of 4 failed.
 

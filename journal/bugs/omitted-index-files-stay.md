@@ -1,6 +1,6 @@
 # The files of an omitted index stayed in the repository
 
-**Found by** a model-run test of the fixes. A gap of `bug-index-deletion-fails-whole-snapshot.md`.
+**Found by** a model-run test of the fixes. A gap of [index-deletion-fails-whole-snapshot](index-deletion-fails-whole-snapshot.md).
 
 **Trigger.** An index is deleted after some of its shards were uploaded. No snapshot listed it, but its documents stayed until some later deletion or `_cleanup`.
 

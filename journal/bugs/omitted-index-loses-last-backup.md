@@ -1,6 +1,6 @@
 # A snapshot without a deleted index replaced that index's last backup
 
-**Found by** a model-run test of the fixes. A regression of `bug-index-deletion-fails-whole-snapshot.md`.
+**Found by** a model-run test of the fixes. A regression of [index-deletion-fails-whole-snapshot](index-deletion-fails-whole-snapshot.md).
 
 **Trigger.** A policy names `depots,scans`, with `max_count` 1. `scans` is deleted by mistake during a run. The run succeeded without it, and the policy deleted the only snapshot of `scans` at once.
 Before, that run and all later ones failed, so the snapshot stayed. `max_age` had the same effect later.

@@ -1,6 +1,6 @@
 # A restore waited far longer than a minute for a node without the repository
 
-**Found by** a model-run test of the fixes. A gap of `bug-restore-waits-for-one-node.md`.
+**Found by** a model-run test of the fixes. A gap of [restore-waits-for-one-node](restore-waits-for-one-node.md).
 
 **Trigger.** One node gets 503 after a download has begun: the shard was still red after 150 s. Or it has many copies: 161 of 1,000 shards were restored after 270 s.
 

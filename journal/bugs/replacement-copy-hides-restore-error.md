@@ -1,6 +1,6 @@
 # A restore waited for a replacement copy without showing its error
 
-**Found by** a model-run test of the fixes. A regression of `bug-restore-waits-for-one-node.md`.
+**Found by** a model-run test of the fixes. A regression of [restore-waits-for-one-node](restore-waits-for-one-node.md).
 
 **Trigger.** A member of a restoring shard with one replica dies, and the repository refuses the node of its replacement. The shard stayed red, and `status` named no error, which `wait_for_completion` waits for too. Before, it appeared after 15 s.
 

@@ -1,6 +1,6 @@
 # After a restart, a restore waited without end for a node without the repository
 
-**Found by** a model-run test of the fixes, in two of two runs with random faults. A gap of `bug-restore-waits-for-one-node.md`.
+**Found by** a model-run test of the fixes, in two of two runs with random faults. A gap of [restore-waits-for-one-node](restore-waits-for-one-node.md).
 
 **Trigger.** One node cannot read the repository, and another restarts before the first has been excluded. Two of six shards stayed red, although two nodes of each could read it.
 
