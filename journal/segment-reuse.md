@@ -37,7 +37,7 @@ Filler could never occur in a synced batch, but an old sector can. The writer ha
 **What failed.** The first version kept checksums of each block's first and last word instead of the larger header and padding. The existing test of corrupt last batches then lost 24 of 25 entries silently:
 every old batch starts with the same word, its generation, so a misdirected block matched. Dropping the cases inside a sector, which disks do not produce, would have weakened that test.
 
-**What it broke.** The end of a segment that closes early is never overwritten, so [deleted bytes can stay there](bugs/reused-segment-keeps-deleted-bytes.md).
+**What it broke.** The end of a segment that closes early was never overwritten, so [deleted bytes stayed there](bugs/reused-segment-keeps-deleted-bytes.md).
 
 The header and the padding add up to 1 KiB per batch, or 1 MB/s at the slice's load. A batch of one small document still takes one block. The tests' entries became a quarter smaller, so that their batches keep their numbers of blocks.
 Writes that something waits for are now up to 4 MiB, which the kernel splits and sends at once.

@@ -23,6 +23,12 @@ type recyclingLog struct {
 	lastSeqNo  uint64
 	// writeCount counts the writes to segments.
 	writeCount atomic.Int64
+	injector   atomic.Pointer[errorfs.InjectorFunc]
+}
+
+// setInjector makes injector run before each later file operation.
+func (l *recyclingLog) setInjector(injector errorfs.InjectorFunc) {
+	l.injector.Store(&injector)
 }
 
 // openRecyclingLog returns once the active segment is a reused one, whose old batches have the results of getSource.
@@ -31,6 +37,9 @@ func openRecyclingLog(t *testing.T, getSource func() []byte) *recyclingLog {
 	l.fixture = openLazyFixture(t, errorfs.Wrap(l.fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, segmentSuffix) {
 			l.writeCount.Add(1)
+		}
+		if injector := l.injector.Load(); injector != nil {
+			return (*injector)(operation)
 		}
 		return nil
 	})))

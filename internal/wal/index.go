@@ -26,6 +26,8 @@ type segment struct {
 	extents      map[protocol.CopyID]*extent
 	// fingerprints is set from the writer's close until the index file has them.
 	fingerprints fingerprints
+	// oldBytesOffset, unless zero, starts the end of a closed file that can have the bytes of an earlier generation.
+	oldBytesOffset int
 }
 
 // extent summarizes one copy's records in one segment.

@@ -117,7 +117,10 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 		fileSize = int64(getEndOffset(records))
 		current.fileSize = fileSize
 	}
-	if !hasEndRecord(records) {
+	var oldBytesOffset int
+	if hasEndRecord(records) {
+		oldBytesOffset = roundUpToBlock(getEndOffset(records))
+	} else {
 		records = append(records, newEndRecord(0, 1))
 	}
 	for index := range records {
@@ -131,6 +134,7 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 			loaded.shards[record.copyID] = record.shard
 		}
 	}
+	current.oldBytesOffset = oldBytesOffset
 	return err
 }
 

@@ -63,12 +63,12 @@ func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	isSaved, err := l.saveNextIndex()
+	isSaved, err := l.saveNextIndex(pauseZeroing)
 	if isSaved {
 		delay = 0
 	}
 	if isNoSpaceError(err) {
-		return delay, nil // The index stays in memory, and recovery can rebuild it.
+		return min(delay, noSpaceRetryInterval), nil // The index stays in memory, and recovery can rebuild it.
 	}
 	return delay, err
 }
@@ -114,8 +114,8 @@ func (l *Log) publishSpare(spare *segmentWriter) {
 	l.spareChanged.Broadcast()
 }
 
-// saveNextIndex moves the record locations of one closed segment from memory to its index file.
-func (l *Log) saveNextIndex() (isSaved bool, err error) {
+// saveNextIndex moves the record locations of one closed segment from memory to its index file. pause is that of growFile.
+func (l *Log) saveNextIndex(pause func() bool) (isSaved bool, err error) {
 	l.mutex.Lock()
 	segments := l.segments // Only this goroutine removes elements.
 	index := slices.IndexFunc(segments, func(s *segment) bool { return !s.hasIndexFile && !s.closeTime.IsZero() })
@@ -125,6 +125,9 @@ func (l *Log) saveNextIndex() (isSaved bool, err error) {
 	}
 	// Only this goroutine modifies a closed segment.
 	closed := segments[index]
+	if err := l.directory.overwriteOldBytes(closed, pause); err != nil {
+		return false, err
+	}
 	encoded := encodeIndex(closed)
 	if closed.fingerprints != nil {
 		encoded = closed.fingerprints.appendEncoded(encoded)

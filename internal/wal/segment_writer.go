@@ -29,6 +29,8 @@ type segmentWriter struct {
 	// fingerprints describes the file's present content.
 	fingerprints       fingerprints
 	ambiguousChecksums map[uint32]bool
+	// hasOldBytes means that the file was recycled without a refill.
+	hasOldBytes bool
 	// buffer is aligned for direct writes. It, batchHeader and padding are reused by every batch.
 	buffer, batchHeader, padding []byte
 }
@@ -79,6 +81,7 @@ func (d directory) recycleSegment(old *segment, generation uint64, canKeepConten
 	writer, err := d.openSegmentWriter(generation)
 	if err == nil {
 		writer.fingerprints, writer.ambiguousChecksums, writer.capacity = previous, previous.listAmbiguousChecksums(), len(previous)*blockSize
+		writer.hasOldBytes = previous != nil
 	}
 	return writer, err
 }
@@ -96,7 +99,7 @@ func (w *segmentWriter) growFile(capacity int, pause func() bool) error {
 
 func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func() bool) error {
 	var buffer []byte
-	w.fingerprints = w.fingerprints[:startOffset/blockSize]
+	w.fingerprints = w.fingerprints[:min(startOffset/blockSize, len(w.fingerprints))] // A recovered segment has none.
 	for offset := startOffset; offset < endOffset; {
 		size := min(maxWriteSize, endOffset-offset)
 		if pause != nil && (offset == startOffset || pause()) {

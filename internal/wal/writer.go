@@ -154,6 +154,9 @@ func (l *Log) closeActiveSegment() error {
 	if l.lazyMarker.isEnabled.Load() {
 		closed.segment.fingerprints = closed.fingerprints
 	}
+	if closed.hasOldBytes {
+		closed.segment.oldBytesOffset = closed.size
+	}
 	l.mutex.Unlock()
 	channels.SendSignal(l.maintenanceWakeup)
 	return closed.file.Close()
