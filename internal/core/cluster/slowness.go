@@ -29,6 +29,13 @@ func (s *State) IsCopyExcluded(shard *protocol.Shard, node protocol.NodeID) bool
 	return HasSpareCopy(shard, func(member *protocol.Copy) bool { return member.NodeId != node && s.IsCopyStarted(member) })
 }
 
+// IsCopySubstituted reports whether a log copy should replace the shard's complete copy on node, which is slow.
+// The primary then asks for one with the next write, and does not add that copy while the log copy works.
+func (s *State) IsCopySubstituted(shard *protocol.Shard, node protocol.NodeID) bool {
+	_, isListed := slices.BinarySearch(s.Nodes[node].GetSlowness().GetSubstitutedShardIds(), shard.Id)
+	return isListed
+}
+
 // HasSpareCopy reports whether the members for which isRemaining holds are at least min_in_sync_copies, and
 // at most one fewer than the shard's target.
 func HasSpareCopy(shard *protocol.Shard, isRemaining func(*protocol.Copy) bool) bool {

@@ -110,7 +110,11 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	if !l.detector.IsCutOff() {
 		for _, id := range listSortedKeys(l.shardChanges) {
 			if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
-				if placed := l.placeLogCopies(change); placed != nil {
+				placed := l.substituteSlowMember(change)
+				if placed == nil {
+					placed = l.placeLogCopies(change)
+				}
+				if placed != nil {
 					addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: placed}})
 				}
 			}

@@ -228,7 +228,8 @@ func (p *Planner) canSucceedPrimary(shard *protocol.Shard, member *protocol.Copy
 	entry := p.shards[shard.Id]
 	isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && entry.primary.condition.IsDiskFull ||
 		node.condition.IsSlow && node.condition.IsHealthy && entry.primary != nil && p.isAbovePrimaryLimit(entry.index, entry.primary, 0)
-	return member.Id != shard.PrimaryCopyId && p.state.IsCopyStarted(member) && isEligible && !node.record.IsDraining
+	return member.Id != shard.PrimaryCopyId && p.state.IsCopyStarted(member) && isEligible && !node.record.IsDraining &&
+		!p.state.IsCopySubstituted(shard, member.NodeId)
 }
 
 // findHandoffTarget returns the started replica whose node leads the fewest shards, or nil. A node in a backoff is the

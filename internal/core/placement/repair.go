@@ -67,7 +67,7 @@ func (p *Planner) listQueuedUnplacedShards(isBusy func(protocol.ShardID) bool) [
 
 // copySummary classifies a shard's copies.
 type copySummary struct {
-	// usableCount counts the working members and the copies that are being recovered.
+	// usableCount counts the working members, and the copies that are being recovered or may soon be.
 	usableCount int
 	// finalNodes hold the started members that need not move.
 	finalNodes []*nodeEntry
@@ -84,7 +84,7 @@ func (p *Planner) classifyCopies(shard *protocol.Shard) copySummary {
 		if shard.FindMember(listed.Id) != nil {
 			isUsable = node.condition.IsUp && !listed.IsFailed && !listed.IsDamaged
 		}
-		if isUsable {
+		if isUsable || p.awaitsCatchUp(shard.Id, listed) {
 			result.usableCount++
 		}
 		if node.record.IsDraining || node == p.shards[shard.Id].moveSource {
@@ -264,7 +264,7 @@ func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
 
 // CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could.
 func (p *Planner) CanReplaceSlowCopy(shard *protocol.Shard) bool {
-	return len(p.shards[shard.Id].receivers) > 0 || p.findEventualTarget(shard, p.getCopySize(shard)) != nil
+	return p.HasReceiver(shard.Id) || p.findEventualTarget(shard, p.getCopySize(shard)) != nil
 }
 
 // chooseSurplusMember returns the member that a shard above its target loses first.

@@ -29,7 +29,7 @@ func (m *CopyManager) createLogCopy(shard *protocol.Shard, id protocol.CopyID) {
 func (p *primary) planLogStart() []byte {
 	m := p.manager
 	hasBusyLogCopy := slices.ContainsFunc(p.followers, (*follower).isBusyLogCopy) // The leader replaces it if its disk is full.
-	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
+	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !p.needsSubstitute() || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
 		return nil
 	}
 	if !hasBusyLogCopy && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {

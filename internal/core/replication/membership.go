@@ -159,13 +159,13 @@ func (f *follower) needsAddition() bool {
 // advanceAddition puts a follower that keeps up into the required set first, and marks it for a
 // request once it holds the global checkpoint, the term's no-op and a commit record for all acknowledged writes,
 // and the control plane has confirmed its quorum.
-// A slow node's copy that the shard can spare stays out even if it keeps up.
+// A slow node's copy that the shard can spare, or that a log copy replaces, stays out even if it keeps up.
 func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
 	m := p.manager
 	isUrgent := !p.hasEnoughHealthyMembers()
 	if !f.needsAddition() || f.member.GetIsDamaged() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 || f.isBusyLogCopy() ||
-		(f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
+		f.deferToSubstitute() || (f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return
 	}

@@ -1,0 +1,35 @@
+package replication
+
+import "slices"
+
+// substitutionRetryFactor, times FailureTimeout, is how long a slow member stays after its log copy has failed.
+// Each such attempt can delay writes by FailureTimeout.
+const substitutionRetryFactor = 8
+
+// needsSubstitute reports whether the leader offers a log copy for a slow member, which the shard cannot spare otherwise.
+func (p *primary) needsSubstitute() bool {
+	return !p.config.UsesLogCopies() && p.manager.now >= p.nextSubstitutionTime && slices.ContainsFunc(p.followers, func(f *follower) bool {
+		return f.member != nil && p.manager.state.IsCopySubstituted(p.config, f.node)
+	})
+}
+
+// isUsableLogCopy is also true for a new log copy, until it has had FailureTimeout to answer.
+func (f *follower) isUsableLogCopy() bool {
+	m := f.primary.manager
+	return f.member.GetIsLogCopy() && f.isNodeAlive && !f.isBusy &&
+		(!f.hasFailed || f.member.IsPendingLogCopy() && m.now-f.failureTime < m.options.FailureTimeout)
+}
+
+// deferToSubstitute reports whether the addition or verification of a slow follower must wait, because it would unlist its log copy.
+// If that log copy does not work, it postpones the request for the next one.
+func (f *follower) deferToSubstitute() bool {
+	p, m := f.primary, f.primary.manager
+	if !p.config.UsesLogCopies() || f.member.GetIsLogCopy() || !m.state.IsCopySubstituted(p.config, f.node) {
+		return false
+	}
+	if slices.ContainsFunc(p.followers, (*follower).isUsableLogCopy) {
+		return true
+	}
+	p.nextSubstitutionTime = m.now + substitutionRetryFactor*m.options.FailureTimeout
+	return false
+}
