@@ -1097,59 +1097,6 @@ func (x *AdminOutcome) GetStateVersion() uint64 {
 	return 0
 }
 
-// Leadership identifies the leader that produced the state versions from first_version until the next Leadership.
-type Leadership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	FirstVersion  uint64                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Leadership) Reset() {
-	*x = Leadership{}
-	mi := &file_command_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Leadership) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Leadership) ProtoMessage() {}
-
-func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
-func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Leadership) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Leadership) GetFirstVersion() uint64 {
-	if x != nil {
-		return x.FirstVersion
-	}
-	return 0
-}
-
 // StateDelta turns the state at base_version into the state at version. A full snapshot has
 // base_version 0.
 type StateDelta struct {
@@ -1199,7 +1146,7 @@ type StateDelta struct {
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1158,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1171,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -1468,7 +1415,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1427,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1440,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Setting) GetName() string {
@@ -1586,11 +1533,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
 	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\"A\n" +
-	"\n" +
-	"Leadership\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
-	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"\xd8\v\n" +
+	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\"\xd8\v\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1646,7 +1589,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: syncset.Command
 	(*Change)(nil),           // 1: syncset.Change
@@ -1660,58 +1603,58 @@ var file_command_proto_goTypes = []any{
 	(*Placement)(nil),        // 9: syncset.Placement
 	(*ChangeResult)(nil),     // 10: syncset.ChangeResult
 	(*AdminOutcome)(nil),     // 11: syncset.AdminOutcome
-	(*Leadership)(nil),       // 12: syncset.Leadership
-	(*StateDelta)(nil),       // 13: syncset.StateDelta
-	(*Setting)(nil),          // 14: syncset.Setting
-	(*Node)(nil),             // 15: syncset.Node
-	(*ShardChange)(nil),      // 16: syncset.ShardChange
-	(*DamageReport)(nil),     // 17: syncset.DamageReport
-	(*AdminRequest)(nil),     // 18: syncset.AdminRequest
-	(*WitnessLayout)(nil),    // 19: syncset.WitnessLayout
-	(*Restoration)(nil),      // 20: syncset.Restoration
-	(*DiskStamp)(nil),        // 21: syncset.DiskStamp
-	(*Slowness)(nil),         // 22: syncset.Slowness
-	(*SealReply)(nil),        // 23: syncset.SealReply
-	(*Departure)(nil),        // 24: syncset.Departure
-	(AdminError)(0),          // 25: syncset.AdminError
-	(*Index)(nil),            // 26: syncset.Index
-	(*Shard)(nil),            // 27: syncset.Shard
-	(*Template)(nil),         // 28: syncset.Template
-	(*User)(nil),             // 29: syncset.User
+	(*StateDelta)(nil),       // 12: syncset.StateDelta
+	(*Setting)(nil),          // 13: syncset.Setting
+	(*Node)(nil),             // 14: syncset.Node
+	(*ShardChange)(nil),      // 15: syncset.ShardChange
+	(*DamageReport)(nil),     // 16: syncset.DamageReport
+	(*AdminRequest)(nil),     // 17: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 18: syncset.WitnessLayout
+	(*Restoration)(nil),      // 19: syncset.Restoration
+	(*DiskStamp)(nil),        // 20: syncset.DiskStamp
+	(*Slowness)(nil),         // 21: syncset.Slowness
+	(*SealReply)(nil),        // 22: syncset.SealReply
+	(*Departure)(nil),        // 23: syncset.Departure
+	(AdminError)(0),          // 24: syncset.AdminError
+	(*Index)(nil),            // 25: syncset.Index
+	(*Shard)(nil),            // 26: syncset.Shard
+	(*Template)(nil),         // 27: syncset.Template
+	(*User)(nil),             // 28: syncset.User
+	(*Leadership)(nil),       // 29: syncset.Leadership
 	(*IdentifierGap)(nil),    // 30: syncset.IdentifierGap
 	(*Repository)(nil),       // 31: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	15, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	14, // 1: syncset.Change.register_node:type_name -> syncset.Node
 	6,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	16, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	15, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
 	8,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
 	9,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	17, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	18, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	16, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	17, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
 	5,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
-	19, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	18, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
 	4,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
-	20, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
+	19, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
 	7,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
 	2,  // 13: syncset.Change.record_stamps:type_name -> syncset.NodeStamps
 	3,  // 14: syncset.NodeStamps.stamps:type_name -> syncset.NodeStamp
-	21, // 15: syncset.NodeStamp.stamp:type_name -> syncset.DiskStamp
-	22, // 16: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
-	23, // 17: syncset.Promotion.replies:type_name -> syncset.SealReply
-	24, // 18: syncset.Placement.departure:type_name -> syncset.Departure
-	25, // 19: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	20, // 15: syncset.NodeStamp.stamp:type_name -> syncset.DiskStamp
+	21, // 16: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
+	22, // 17: syncset.Promotion.replies:type_name -> syncset.SealReply
+	23, // 18: syncset.Placement.departure:type_name -> syncset.Departure
+	24, // 19: syncset.ChangeResult.error:type_name -> syncset.AdminError
 	10, // 20: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	15, // 21: syncset.StateDelta.nodes:type_name -> syncset.Node
-	26, // 22: syncset.StateDelta.indices:type_name -> syncset.Index
-	27, // 23: syncset.StateDelta.shards:type_name -> syncset.Shard
-	28, // 24: syncset.StateDelta.templates:type_name -> syncset.Template
-	29, // 25: syncset.StateDelta.users:type_name -> syncset.User
-	14, // 26: syncset.StateDelta.settings:type_name -> syncset.Setting
+	14, // 21: syncset.StateDelta.nodes:type_name -> syncset.Node
+	25, // 22: syncset.StateDelta.indices:type_name -> syncset.Index
+	26, // 23: syncset.StateDelta.shards:type_name -> syncset.Shard
+	27, // 24: syncset.StateDelta.templates:type_name -> syncset.Template
+	28, // 25: syncset.StateDelta.users:type_name -> syncset.User
+	13, // 26: syncset.StateDelta.settings:type_name -> syncset.Setting
 	11, // 27: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	12, // 28: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
-	19, // 29: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	29, // 28: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
+	18, // 29: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
 	30, // 30: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
 	31, // 31: syncset.StateDelta.repositories:type_name -> syncset.Repository
 	2,  // 32: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
@@ -1758,7 +1701,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
