@@ -62,6 +62,8 @@ type leadership struct {
 	requests      map[uint64]chan requestOutcome
 	lastRequestID uint64
 	distributor   distributor
+	// loggedDegradations has the cause of each node that was degraded at the latest state.
+	loggedDegradations map[string]string
 }
 
 type proposal struct {
@@ -171,6 +173,7 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 				l.controller.options.Logger.Warn("declared a node slow", "node", node.Name, "evidence", cluster.DescribeSlowness(node.Slowness))
 			}
 		}
+		l.logDegradations()
 		l.state = state
 		l.notifyCopyHolders(delta)
 		l.distributor.recordDelta(now)
@@ -184,6 +187,17 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "count", event.Count, "state_version", state.Version, "description", event.Description)
 		}
 	}
+}
+
+// logDegradations explains the promotions on nodes that are not declared down. It requires mutex.
+func (l *leadership) logDegradations() {
+	causes := l.machine.GetDetector().ListDegradationCauses()
+	for name, cause := range causes {
+		if cause != l.loggedDegradations[name] {
+			l.controller.options.Logger.Warn("declared a node degraded", "node", name, "cause", cause)
+		}
+	}
+	l.loggedDegradations = causes
 }
 
 // runProposals passes proposals to Raft in order, without waiting for them to commit.

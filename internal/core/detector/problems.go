@@ -13,6 +13,17 @@ func (d *Detector) ListNodeProblems() map[protocol.NodeID]string {
 	return problems
 }
 
+// ListDegradationCauses says, by node name, why each node that is up but degraded loses its primaries.
+func (d *Detector) ListDegradationCauses() map[string]string {
+	causes := map[string]string{}
+	for _, monitor := range d.monitorList {
+		if monitor.Status.IsUp && monitor.Status.IsDegraded {
+			causes[monitor.Record.Name] = monitor.DescribeProblem()
+		}
+	}
+	return causes
+}
+
 // GetFailureCause says why this Detector last declared the node down. It is empty if it never has.
 func (d *Detector) GetFailureCause(node protocol.NodeID) string {
 	return d.monitors[node].failureCause
