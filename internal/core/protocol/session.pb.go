@@ -839,8 +839,11 @@ type NodeMessage struct {
 	// If not zero, the node has tombstones that wait for the retention clock, and asks for a tick at this interval. It repeats
 	// the request at the same interval. Needs cluster version 5.
 	RetentionTickIntervalNs int64 `protobuf:"varint,122,opt,name=retention_tick_interval_ns,json=retentionTickIntervalNs,proto3" json:"retention_tick_interval_ns,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Peers that have answered neither a request nor a ping for half of the failure timeout. Repeated every 100 ms
+	// while that lasts. Needs cluster version 5.
+	SilentNodeIds []uint64 `protobuf:"varint,430,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
@@ -948,6 +951,13 @@ func (x *NodeMessage) GetRetentionTickIntervalNs() int64 {
 		return x.RetentionTickIntervalNs
 	}
 	return 0
+}
+
+func (x *NodeMessage) GetSilentNodeIds() []uint64 {
+	if x != nil {
+		return x.SilentNodeIds
+	}
+	return nil
 }
 
 type ControllerMessage struct {
@@ -1259,7 +1269,7 @@ const file_session_proto_rawDesc = "" +
 	"\vPeerLatency\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"latency_us\x18\x02 \x01(\rR\tlatencyUs\"\xd9\x04\n" +
+	"latency_us\x18\x02 \x01(\rR\tlatencyUs\"\x82\x05\n" +
 	"\vNodeMessage\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.syncset.ShardChangeR\achanges\x125\n" +
 	"\fseal_replies\x18\x02 \x03(\v2\x12.syncset.SealReplyR\vsealReplies\x12<\n" +
@@ -1275,7 +1285,8 @@ const file_session_proto_rawDesc = "" +
 	"\vdisk_report\x18\x15 \x01(\v2\x13.syncset.DiskReportR\n" +
 	"diskReport\x12=\n" +
 	"\x0elatency_report\x18\x16 \x01(\v2\x16.syncset.LatencyReportR\rlatencyReport\x12;\n" +
-	"\x1aretention_tick_interval_ns\x18z \x01(\x03R\x17retentionTickIntervalNs\"\xa4\x03\n" +
+	"\x1aretention_tick_interval_ns\x18z \x01(\x03R\x17retentionTickIntervalNs\x12'\n" +
+	"\x0fsilent_node_ids\x18\xae\x03 \x03(\x04R\rsilentNodeIds\"\xa4\x03\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
