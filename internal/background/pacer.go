@@ -1,6 +1,7 @@
 package background
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -50,6 +51,14 @@ func newPacer() *pacer {
 // which should be some hundred milliseconds ago. targetLatency is the latency of requests under overload.
 func ObserveWriteLatency(latency, targetLatency time.Duration) {
 	processPacer.observeLatency(time.Now(), latency, targetLatency)
+}
+
+// GetRateLimit returns the present limit in bytes per second, or positive infinity.
+func GetRateLimit() float64 {
+	if limit := processPacer.countBytes(time.Now(), 0).Limit(); limit != rate.Inf {
+		return float64(limit)
+	}
+	return math.Inf(1)
 }
 
 // ReserveBytes accounts for work that is no Job, and returns how long it must wait.

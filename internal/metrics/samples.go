@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"strconv"
 
+	"syncset/internal/background"
 	"syncset/internal/certificates"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 	"syncset/internal/service"
 	"syncset/internal/version"
 )
@@ -36,6 +38,10 @@ func (e *Exporter) collectRecorded(w sampleWriter) {
 	w.writeHistogram("fsync_duration_seconds", "Latency of the log's group commits.", &recorder.fsyncLatency)
 	w.writeCounter("query_evaluations_total", "Routing values on which this node's primaries evaluated a filter, sort or aggregation.", recorder.queryCount.Load())
 	w.writeCounter("query_malformed_values_total", "Values that those evaluations treated as missing, because they do not fit the mapped type.", recorder.malformedValueCount.Load())
+	for purpose := range resources.IOPurposeCount {
+		w.writeCounter("io_bytes_total", "Bytes that this node wrote to its disk, read or sent for rebuilds, or uploaded for backups.", purpose.GetTotalSize(), "purpose", purpose.String())
+	}
+	w.writeGauge("background_limit_bytes_per_second", "The limit that the latency of writes sets for background jobs, or +Inf.", background.GetRateLimit())
 	w.writeGauge("build_info", "Always 1.", 1, "version", version.Get())
 	if e.options.TLS != nil {
 		expiry := certificates.GetExpiryTime(e.options.TLS)

@@ -10,6 +10,7 @@ import (
 
 	"syncset/internal/background"
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 	"syncset/internal/transport"
 )
 
@@ -210,6 +211,7 @@ func (s *stream) recordLocalRead(size int) error {
 	s.progress.Add(1)
 	defer s.progress.Add(1)
 	s.updatePriority()
+	resources.IORebuildRead.CountBytes(size)
 	return s.job.TakeLocalStep(size)
 }
 
@@ -226,6 +228,7 @@ func (s *stream) Write(data []byte) (int, error) {
 		if err := s.connection.WriteFrame(append(append(s.chunkFrame[:0], byte(frameChunk)), chunk...)); err != nil {
 			return writtenSize, err
 		}
+		resources.IORebuildSend.CountBytes(len(chunk))
 		s.bytesSent.Add(uint64(len(chunk)))
 		writtenSize += len(chunk)
 	}

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/resources"
 )
 
 const (
@@ -109,6 +111,7 @@ func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func() boo
 			buffer = newAlignedBuffer(size)
 		}
 		encodeFiller(buffer[:size], w.segment.generation, offset)
+		resources.IOLogFiller.CountBytes(size)
 		if _, err := w.file.WriteAt(buffer[:size], int64(offset)); err != nil {
 			return err
 		}
@@ -122,6 +125,8 @@ func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func() boo
 func (w *segmentWriter) appendDurably(records []byte) (isAmbiguous bool, err error) {
 	w.padding = appendPadding(w.padding[:0], w.segment.generation, w.size+batchHeaderSize+len(records), w.size)
 	w.batchHeader = appendBatchHeader(w.batchHeader[:0], w.segment.generation, w.size, batchHeaderSize+len(records)+len(w.padding))
+	resources.IOLog.CountBytes(len(records))
+	resources.IOLogPadding.CountBytes(len(w.batchHeader) + len(w.padding))
 	for header, padding := w.batchHeader, w.padding; len(records)+len(padding) > 0; header = nil {
 		size := min(maxWriteSize, len(header)+len(records)+len(padding))
 		if size > len(w.buffer) {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"syncset/internal/background"
+	"syncset/internal/resources"
 )
 
 // uploadFile stores the output of writeFile, which must be the same on each call, and returns file with its Size.
@@ -59,6 +60,7 @@ func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.
 		} else if err != nil {
 			return file, fmt.Errorf("write %s: %w", name, err)
 		}
+		resources.IOBackup.CountBytes(int(size))
 		file.Size += size
 	}
 }

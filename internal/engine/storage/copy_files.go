@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 )
 
 const (
@@ -47,6 +48,7 @@ func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 	writers.SetLimit(maxManifestWriterCount)
 	for copyID, next := range versions {
 		content := next.buildManifest().Encode()
+		resources.IOManifest.CountBytes(len(content))
 		writers.Go(func() error {
 			file, err := s.fileSystem.Create(s.getManifestPath(copyID)+temporarySuffix, vfs.WriteCategoryUnspecified)
 			if err != nil {

@@ -10,6 +10,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
 	"syncset/internal/query/postings"
+	"syncset/internal/resources"
 )
 
 const (
@@ -124,7 +125,7 @@ func (w *postingWriter) writePosting(key, value []byte) error {
 	if w.current == nil {
 		number, limits := w.store.lastTableNumber.Add(1), w.store.options.Limits
 		w.written = append(w.written, table.Info{Number: number})
-		file, err := w.store.createTableFile(w.store.getTablePath(w.copyID, number))
+		file, err := w.store.createTableFile(w.store.getTablePath(w.copyID, number), resources.IOPostings)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
+	"syncset/internal/resources"
 )
 
 // runWriter writes the tables of one run. Its files belong to it until a version has the run.
@@ -12,6 +13,7 @@ type runWriter struct {
 	store       *Store
 	copyID      protocol.CopyID
 	compression table.Compression
+	purpose     resources.IOPurpose
 	// The horizons are those of the copy when the records were selected.
 	purgeHorizon, expiryHorizon uint64
 	run                         Run
@@ -24,7 +26,7 @@ type runWriter struct {
 func (w *runWriter) createFile() (vfs.File, error) {
 	number := w.store.lastTableNumber.Add(1)
 	w.run.Tables = append(w.run.Tables, table.Info{Number: number})
-	return w.store.createTableFile(w.store.getTablePath(w.copyID, number))
+	return w.store.createTableFile(w.store.getTablePath(w.copyID, number), w.purpose)
 }
 
 func (w *runWriter) setLastInfo(info table.Info) {

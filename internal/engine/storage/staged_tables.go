@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
+	"syncset/internal/resources"
 )
 
 // A staged table is a file for an empty copy, which no manifest lists yet. It outlasts a failed transfer and a
@@ -179,7 +180,7 @@ func (r *stagedReader) Read(buffer []byte) (int, error) {
 func (s *Store) writeStagedTable(copyID protocol.CopyID, info table.Info, input io.Reader) error {
 	number := s.lastTableNumber.Add(1)
 	partialPath, completePath := s.getStagedPath(copyID, number, info.Hash, partialSuffix), s.getStagedPath(copyID, number, info.Hash, completeSuffix)
-	file, err := s.createTableFile(partialPath)
+	file, err := s.createTableFile(partialPath, resources.IOReceivedTable)
 	if err != nil {
 		return err
 	}

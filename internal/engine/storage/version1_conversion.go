@@ -15,6 +15,7 @@ import (
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
+	"syncset/internal/resources"
 )
 
 // quarantineName holds the files of a database with copies that could not be converted, until no copy is damaged.
@@ -108,7 +109,7 @@ func (s *Store) convertCopy(entry *registryEntry, names []string) error {
 		return err
 	}
 	s.options.Logger.Info("converting a copy from disk version 1", "copy", entry.id, "document_count", summary.DocumentCount)
-	output := &runWriter{store: s, copyID: entry.id, compression: table.Fast, purgeHorizon: next.state.PurgeHorizon}
+	output := &runWriter{store: s, copyID: entry.id, compression: table.Fast, purpose: resources.IOMerge, purgeHorizon: next.state.PurgeHorizon}
 	output.run.LastSeqNo = summary.Applied.SeqNo
 	if err = writeVersion1Records(database, &summary, output); err == nil {
 		next.runs = append(output.openRuns(), next.runs...)

@@ -65,10 +65,15 @@ func executeSlice(ctx context.Context, s *Session) error {
 	if err := s.setRetention(ctx, partitionsPerRetention*max(time.Minute, loadDuration)); err != nil {
 		return err
 	}
+	statusBefore, err := s.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	traffic, err := s.startSliceTraffic(ctx, coldParcels, loadDuration)
 	if err != nil {
 		return err
 	}
+	defer s.startIOTimeline(ctx)()
 	backupResult := make(chan error, 1)
 	go func() { backupResult <- s.runSliceBackup(ctx, s.MainRun.GetStartTime().Add(s.Options.Baseline*9/10)) }()
 	faultTime, returnTime, err := s.loseLeaderZone(ctx, s.MainRun.GetStartTime().Add(s.Options.Baseline))
@@ -79,6 +84,9 @@ func executeSlice(ctx context.Context, s *Session) error {
 		return err
 	}
 	if err := traffic.recordFigures(faultTime, returnTime); err != nil {
+		return err
+	}
+	if _, _, err := s.recordChanges(ctx, statusBefore, s.MainRun.GetStartTime()); err != nil {
 		return err
 	}
 	if err := s.setRetention(ctx, 90*24*time.Hour); err != nil {
