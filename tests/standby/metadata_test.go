@@ -84,9 +84,13 @@ func startSitesWithUsers(t *testing.T, names ...string) (east, west secureSite) 
 	return east, west
 }
 
+func listTailArguments(t *testing.T, from, to secureSite) []string {
+	return listReplicateArguments(from, to, "--recover-tail", "--conflict-file", filepath.Join(t.TempDir(), "conflicts.jsonl"))
+}
+
 func recoverTail(t *testing.T, from, to secureSite) {
 	t.Helper()
-	requireCommand(t, listReplicateArguments(from, to, "--recover-tail", "--conflict-file", filepath.Join(t.TempDir(), "conflicts.jsonl"))...)
+	requireCommand(t, listTailArguments(t, from, to)...)
 }
 
 func TestTailIncludesTheUnsentChangesOfUsers(t *testing.T) {

@@ -29,6 +29,29 @@ func (s *State) LacksAncestor(previous *State) bool {
 	return previous.Version > s.Version || actual.GetId() != expected.Id
 }
 
+// GetLeaderships returns the last leaderships, oldest first. They must not be modified.
+func (s *State) GetLeaderships() []*protocol.Leadership { return s.leaderships }
+
+// FindCommonVersion returns the version of the last common ancestor of an earlier and a later state of one cluster, which
+// are given by their leaderships and versions. Like LacksAncestor, it assumes no fork where the leaderships prove none.
+func FindCommonVersion(earlier []*protocol.Leadership, earlierVersion uint64, later []*protocol.Leadership, laterVersion uint64) uint64 {
+	version := min(earlierVersion, laterVersion)
+	for len(earlier) > 0 && len(later) > 0 {
+		earlierLast, laterLast := earlier[len(earlier)-1], later[len(later)-1]
+		switch {
+		case laterLast.FirstVersion > version:
+			later = later[:len(later)-1]
+		case earlierLast.FirstVersion > version:
+			earlier = earlier[:len(earlier)-1]
+		case earlierLast.Id == laterLast.Id || version == 0:
+			return version
+		default:
+			version = max(earlierLast.FirstVersion, laterLast.FirstVersion, 1) - 1
+		}
+	}
+	return version
+}
+
 // StateID identifies a state among all histories of all clusters.
 type StateID struct {
 	ClusterID             string

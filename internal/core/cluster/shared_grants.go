@@ -54,7 +54,7 @@ func appendGrantsKey(key []byte, grants []*protocol.Grant) []byte {
 func replaceGrants(user *protocol.User, grants []*protocol.Grant, grantsFrom string) *protocol.User {
 	return &protocol.User{
 		Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes, Grants: grants, GrantsFrom: grantsFrom,
-		SourceClusterId: user.SourceClusterId, ChangeVersion: user.ChangeVersion, CreationVersion: user.CreationVersion,
+		SourceClusterId: user.SourceClusterId, ChangeVersion: user.ChangeVersion, CreationVersion: user.CreationVersion, SourceStateVersion: user.SourceStateVersion,
 	}
 }
 

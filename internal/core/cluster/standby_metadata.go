@@ -32,7 +32,7 @@ func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protoc
 	if change.IsTail {
 		hasExpectedMode = IsTailPending(index)
 	}
-	if !hasExpectedMode || !proto.Equal(index.Settings, change.ExpectedSettings) || e.HasReplicatedMetadataAfter(change.ReadStateVersion) {
+	if !hasExpectedMode || !proto.Equal(index.Settings, change.ExpectedSettings) || e.HasReplicatedMetadataAfter(change.ReadStateVersion) || e.restoresDeletedUser(change) {
 		return refuseConflict("the metadata of index [" + index.Name + "]")
 	}
 	if refusal := e.checkIndexUpdate(index, change.Settings); refusal != nil {
@@ -47,14 +47,12 @@ func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protoc
 	if refusal != nil {
 		return refusal
 	}
-	index = proto.CloneOf(e.Indices[index.Name])
-	previous, hasSameSettings := index.StandbyMetadata, proto.Equal(index.Settings, change.Settings)
-	index.StandbyMetadata = &protocol.StandbyMetadata{
-		SourceClusterId: change.SourceClusterId, StateVersion: e.Version + 1, HasAllUsers: change.HasAllUsers || previous.GetHasAllUsers(),
-		ReadStateVersion: change.ReadStateVersion, SourceStateVersion: previous.GetSourceStateVersion(), RetentionClockNs: previous.GetRetentionClockNs(),
-	}
+	index = cloneWithStandbyMetadata(e.Indices[index.Name])
+	stored, hasSameSettings := index.StandbyMetadata, proto.Equal(index.Settings, change.Settings)
+	stored.SourceClusterId, stored.StateVersion, stored.ReadStateVersion = change.SourceClusterId, e.Version+1, change.ReadStateVersion
+	stored.HasAllUsers, stored.HasLostSourceState = stored.HasAllUsers || change.HasAllUsers, stored.HasLostSourceState || change.HasLostSourceState
 	if hasSameSettings { // The clock of a change of the retention would apply to the previous retention.
-		index.StandbyMetadata.RetentionClockNs = max(previous.GetRetentionClockNs(), min(change.RetentionClockNs, int64(e.RetentionClock)))
+		stored.RetentionClockNs = max(stored.RetentionClockNs, min(change.RetentionClockNs, int64(e.RetentionClock)))
 	}
 	e.indices.putRecord(index.Name, index)
 	if change.HasAllUsers {
@@ -71,7 +69,7 @@ func (e *editor) recordCopiedUsers(change *protocol.MetadataReplication) {
 	for _, name := range slices.Sorted(maps.Keys(e.Indices)) {
 		if stored := e.Indices[name].StandbyMetadata; stored.GetHasAllUsers() && stored.SourceClusterId == change.SourceClusterId {
 			index := proto.CloneOf(e.Indices[name])
-			index.StandbyMetadata.SourceStateVersion = change.SourceStateVersion
+			index.StandbyMetadata.SourceStateVersion, index.StandbyMetadata.SourceLeaderships = change.SourceStateVersion, change.SourceLeaderships
 			e.indices.putRecord(name, index)
 		}
 	}

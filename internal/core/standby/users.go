@@ -98,29 +98,6 @@ func PlanUsers(state *cluster.State, index *protocol.Index, source *protocol.Sou
 	return plan
 }
 
-// PlanUserTail returns the changes that source has made after its state with copiedVersion, which a promoted cluster has
-// copied last. A user that was changed or deleted in state since then stays as it is.
-func PlanUserTail(state *cluster.State, copiedVersion uint64, source *protocol.SourceMetadata) (plan UserPlan) {
-	isOffered := make(map[string]bool, len(source.Users))
-	for _, offered := range source.Users {
-		isOffered[offered.Name] = true
-		switch own := state.Users[offered.Name]; {
-		case offered.ChangeVersion <= copiedVersion || own != nil && haveSameAccess(own, offered):
-		case own.GetSourceClusterId() == source.ClusterId || own == nil && offered.CreationVersion > copiedVersion:
-			plan.Users = append(plan.Users, copyWithOwner(offered, source.ClusterId))
-		case own != nil:
-			plan.ShadowedNames = append(plan.ShadowedNames, own.Name)
-		}
-	}
-	for name, own := range state.Users {
-		if !isOffered[name] && own.SourceClusterId == source.ClusterId {
-			plan.DeletedNames = append(plan.DeletedNames, name)
-		}
-	}
-	slices.Sort(plan.DeletedNames)
-	return plan
-}
-
 func haveSameAccess(a, b *protocol.User) bool {
 	return bytes.Equal(a.PasswordHash, b.PasswordHash) && slices.EqualFunc(a.OldPasswordHashes, b.OldPasswordHashes, bytes.Equal) &&
 		slices.EqualFunc(a.Grants, b.Grants, func(a, b *protocol.Grant) bool { return proto.Equal(a, b) })

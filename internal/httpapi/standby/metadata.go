@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -87,7 +88,7 @@ func (c *metadataCache) describeIndex(state *cluster.State, index *protocol.Inde
 		source.FormerSource = index.StandbyMetadata
 	}
 	if hasUsers {
-		source.Users, source.TailClusterIds = standby.ExportUsers(state), standby.ListTailClusters(state)
+		source.Users, source.TailClusterIds, source.Leaderships = standby.ExportUsers(state), standby.ListTailClusters(state), state.GetLeaderships()
 	}
 	content, _ := proto.MarshalOptions{Deterministic: true}.Marshal(source) // The state's strings are valid UTF-8.
 	digest := sha256.Sum256(content)
@@ -119,6 +120,7 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 	if call.Principal == nil {
 		source.Users = nil
 	}
+	var shadowedNames []string // A tail's later plans lack them, because its changes then count as copied.
 	for {
 		index, err := h.findWritableIndex(call, request.IndexUUID, checkMode)
 		if err != nil {
@@ -133,15 +135,16 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 			return err
 		}
 		change := plan.change
+		shadowedNames = slices.Compact(slices.Sorted(slices.Values(append(shadowedNames, plan.shadowedNames...))))
 		if change == nil {
 			h.catalog.FenceAliases(index.UnfencedAliases, call.GetDeadline()) // A promotion confirms them in any case.
-			response := map[string]any{"acknowledged": plan.aliasError == nil, "shadowed_users": plan.shadowedNames}
+			response := map[string]any{"acknowledged": plan.aliasError == nil, "shadowed_users": shadowedNames, "has_lost_source_state": index.StandbyMetadata.GetHasLostSourceState()}
 			if plan.aliasError != nil {
 				response["alias_error"] = plan.aliasError.Error()
 			}
 			return call.WriteJSON(response)
 		}
-		change.ReadStateVersion, change.SourceStateVersion, change.IsTail = request.StateVersion, request.SourceStateVersion, request.IsTail
+		setStateVersions(change, &request, source)
 		_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}})
 		if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return rest.NewError(http.StatusConflict, MetadataConflictErrorType, "the metadata has changed after [state_version]; read both sites again")
@@ -153,6 +156,15 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		if stored.GetReadStateVersion() == request.StateVersion { // Otherwise a later read has been applied, and this one must end.
 			request.StateVersion = stored.StateVersion
 		}
+	}
+}
+
+// setStateVersions records in change the states of both sites from which it was planned.
+func setStateVersions(change *protocol.MetadataReplication, request *Metadata, source *protocol.SourceMetadata) {
+	change.ReadStateVersion, change.IsTail = request.StateVersion, request.IsTail
+	change.SourceStateVersion, change.SourceLeaderships = request.SourceStateVersion, source.Leaderships
+	for _, user := range change.UserChanges.GetUsers() {
+		user.SourceStateVersion = request.SourceStateVersion
 	}
 }
 

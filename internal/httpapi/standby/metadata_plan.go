@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -41,17 +42,20 @@ func planReplication(state *cluster.State, index *protocol.Index, source *protoc
 	return plan, err
 }
 
-// planTail changes nothing if the source's users are older than the copied ones, as after a return to disk images.
+// planTail merges the source's unsent changes of users, and then records its state as the copied one.
 func planTail(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, request *Metadata) (plan metadataPlan, err error) {
-	stored := index.StandbyMetadata
-	if len(source.Users) == 0 || !stored.GetHasAllUsers() || stored.SourceClusterId != source.ClusterId || request.SourceStateVersion < stored.SourceStateVersion {
+	if len(source.Users) == 0 || cmp.Or(index.StandbyMetadata.GetSourceClusterId(), source.ClusterId) != source.ClusterId || source.ClusterId == state.ClusterID {
 		return plan, nil
 	}
-	users := standby.PlanUserTail(state, stored.SourceStateVersion, source)
+	copied := standby.FindCopiedMetadata(state, index, source.ClusterId)
+	users := standby.PlanUserTail(state, copied, source, request.SourceStateVersion)
 	if plan.shadowedNames = users.ShadowedNames; len(users.DeletedNames)+len(users.Users) > 0 {
 		plan.change, err = buildReplication(state, index, source, users, nil)
 	} else {
 		plan.change = buildConfirmation(index, source, request.SourceStateVersion, 0)
+	}
+	if plan.change != nil {
+		_, plan.change.HasLostSourceState = standby.FindCommonVersion(copied, source, request.SourceStateVersion)
 	}
 	return plan, err
 }
@@ -61,9 +65,10 @@ func planTail(state *cluster.State, index *protocol.Index, source *protocol.Sour
 func buildConfirmation(index *protocol.Index, source *protocol.SourceMetadata, sourceStateVersion uint64, retentionClockNs int64) *protocol.MetadataReplication {
 	stored := index.StandbyMetadata
 	hasLaterUser := slices.ContainsFunc(source.Users, func(user *protocol.User) bool {
-		return min(user.ChangeVersion, sourceStateVersion) > stored.SourceStateVersion
+		return min(user.ChangeVersion, sourceStateVersion) > stored.GetSourceStateVersion()
 	})
-	if !hasLaterUser && retentionClockNs <= stored.RetentionClockNs {
+	_, hasLostState := standby.FindCommonVersion(stored, source, sourceStateVersion)
+	if !hasLaterUser && !hasLostState && stored.GetHasAllUsers() && retentionClockNs <= stored.RetentionClockNs {
 		return nil
 	}
 	return &protocol.MetadataReplication{

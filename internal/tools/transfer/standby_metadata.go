@@ -104,9 +104,10 @@ func (p *sitePair) storeMetadata(ctx context.Context, timeout time.Duration, sou
 	return response, err == nil, err
 }
 
-// recoverUsers merges the source's unsent changes of users into the promoted target.
-func (p *sitePair) recoverUsers(ctx context.Context) error {
-	return retryForever(ctx, func(timeout time.Duration) error {
+// recoverUsers merges the source's unsent changes of users into the promoted target. hasLostState means that the
+// source has returned to an older cluster state, so that some of them may be lost.
+func (p *sitePair) recoverUsers(ctx context.Context) (hasLostState bool, err error) {
+	err = retryForever(ctx, func(timeout time.Duration) error {
 		target, err := p.target.fetchMetadata(ctx, timeout, p.getMetadataPath()+"?content=false", p.targetUUID)
 		if err != nil {
 			return err
@@ -118,11 +119,13 @@ func (p *sitePair) recoverUsers(ctx context.Context) error {
 		target.IsTail = true
 		response, isStored, err := p.storeMetadata(ctx, timeout, source, target)
 		if !isStored {
-			return cmp.Or(err, errors.New("--to: a replicator has changed the users"))
+			return cmp.Or(err, errors.New("--to: the users have changed during the request"))
 		}
 		logShadowedUsers(response.Get("shadowed_users"), "both sites have changed these users, which stay as they are at --to")
+		hasLostState = response.Get("has_lost_source_state").Bool()
 		return nil
 	})
+	return hasLostState, err
 }
 
 func (p *sitePair) getMetadataPath() string { return p.getStandbyPath() + "/_metadata" }
