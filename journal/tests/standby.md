@@ -59,7 +59,4 @@ With a memory budget of 128 MiB at both sites, more pages get a 429: 231 instead
 ## Second reading of the tail's merge of users
 
 Another model-run reader found no race. Each command is conditional on the users that it changes and on earlier replicated metadata, and all indices of a source share the copied version.
-`TestPlanUserTailKeepsTheNewSitesChanges` now checks eight combinations of changes at the two sites. These limits were only read, and not run on processes:
-
-- Deleted users leave no record. A user that the old site created, or deleted and created again, within the lag is therefore copied even if the new site has deleted that name. [The guide](../../docs/standby.md#recover-the-tail) says so.
-- If the old site's state is older than the copied one, as after a return to disk images, no user is merged, and no warning mentions the users.
+`TestPlanUserTailKeepsTheNewSitesChanges` now checks eight combinations of changes at the two sites. It suspected two bugs, which were [reproduced and fixed](../bugs/tail-restores-deleted-user.md).
