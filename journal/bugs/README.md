@@ -331,7 +331,7 @@ An erasure covered the tables, but not every other holder of the bytes.
 - [`_forcemerge` hung beside a damaged copy](forcemerge-hangs-beside-damaged-copy.md)
 - [`_forcemerge` stalled the log while it zeroed a segment](forcemerge-stalls-log.md)
 - [Recycled log files kept deleted documents](recycled-log-keeps-deleted-bytes.md)
-- [A reused log segment keeps a deleted document](reused-segment-keeps-deleted-bytes.md)
+- [A reused log segment kept a deleted document](reused-segment-keeps-deleted-bytes.md)
 
 ## Memory or work outside a budget
 
@@ -476,6 +476,7 @@ A setting, user or file of another time or release was applied unchanged.
 - [After an interrupted finalize-upgrade, status implies a rollback that no longer works](rollback-after-interrupted-finalize.md)
 - [A rollback after a killed conversion damaged copies](rollback-during-conversion.md)
 - [A second restore brought back revoked users](second-restore-returns-revoked-users.md)
+- [A tail restored a deleted user, and ignored the users of an old site with old disks](tail-restores-deleted-user.md)
 - [A second upgrade waits for removed controllers](second-upgrade-waits-for-removed-controllers.md)
 
 ## The change feed and its consumers
