@@ -23,6 +23,8 @@ type consensusEntry struct {
 	proposalID uint64
 	// members is the configuration from this entry on. It is nil for the first entry of a recovered cluster.
 	members *membership
+	// view is what the leader knew when it proposed command.
+	view leaderView
 
 	// The checker sets these when the entry is first applied.
 	state   *cluster.State
@@ -231,7 +233,7 @@ func (c *controllerProcess) Propose(proposalID uint64, command *protocol.Command
 	if command != nil {
 		command.LeadershipId = uint64(c.world.recoveryCount)<<32 | c.disk.term
 	}
-	c.appendEntry(&consensusEntry{command: command, proposalID: proposalID, members: c.getMembership()})
+	c.appendEntry(&consensusEntry{command: command, proposalID: proposalID, members: c.getMembership(), view: c.buildLeaderView()})
 }
 
 func (c *controllerProcess) appendEntry(entry *consensusEntry) {

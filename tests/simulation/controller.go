@@ -38,6 +38,8 @@ type controllerProcess struct {
 	sessions        map[protocol.NodeID]*session
 	registrations   map[uint64]*session
 	isTickScheduled bool
+	// fullDiskNodeIDs has the nodes whose latest heartbeat to this leader reported a full disk.
+	fullDiskNodeIDs map[protocol.NodeID]bool
 }
 
 func (w *world) addController(name string) {
@@ -113,6 +115,7 @@ func (c *controllerProcess) handleOwnEntry(entry *consensusEntry) {
 	if entry.command == nil {
 		c.leader = failover.NewLeader(c.getTime(), c.world.options.leader, c.state, c)
 		c.sessions, c.registrations = map[protocol.NodeID]*session{}, map[uint64]*session{}
+		c.fullDiskNodeIDs = map[protocol.NodeID]bool{}
 		c.runLeaderTicks(c.leader)
 		if c.world.options.changesMembership {
 			c.runMembership(entry.term)

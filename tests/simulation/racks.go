@@ -1,25 +1,36 @@
 package simulation
 
 import (
+	"maps"
+
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
+// leaderView is the input of a leader's plan. It lacks the requests that precede the plan in the same entry, such as a drain.
+type leaderView struct {
+	state           *cluster.State
+	fullDiskNodeIDs map[protocol.NodeID]bool
+}
+
+func (c *controllerProcess) buildLeaderView() leaderView {
+	return leaderView{c.state, maps.Clone(c.fullDiskNodeIDs)}
+}
+
 // checkDroppedRacks verifies that no placement drops a shard's only copy in a rack while the shard has fewer
 // racks than target_copy_count. Copies that must move do not count: those on draining and replaced nodes, and on full disks.
-// The leader plans from the previous state, and may act on an old report of a full disk, so a copy that it drops is judged by those.
+//
+// Each node is judged by the leader's view. A later change of a node has the same result as one that follows the placement.
+// A move off a full disk continues after the disk has space again, so any earlier report of it excuses a dropped copy.
 func (c *checker) checkDroppedRacks(previous *cluster.State, entry *consensusEntry) {
+	view := entry.view
 	countRacks := func(shard, remaining *protocol.Shard) int {
 		racks := map[string]bool{}
 		for listed := range shard.IterateCopies {
-			before, after := previous.Nodes[listed.NodeId], c.state.Nodes[listed.NodeId]
-			n := c.world.nodesByID[listed.NodeId]
-			mustMove := n.hasReportedFullDisk && n.isDiskFull
-			if remaining.FindCopy(listed.Id) == nil {
-				mustMove = n.hasReportedFullDisk || before.GetIsReplaced()
-			}
-			if after != nil && !after.IsReplaced && !after.IsDraining && !before.GetIsDraining() && !mustMove {
-				racks[after.Rack] = true
+			record := view.state.Nodes[listed.NodeId]
+			isDiskFull := view.fullDiskNodeIDs[listed.NodeId] || remaining.FindCopy(listed.Id) == nil && c.world.nodesByID[listed.NodeId].hasReportedFullDisk
+			if record != nil && !record.IsReplaced && !record.IsDraining && !isDiskFull {
+				racks[record.Rack] = true
 			}
 		}
 		return len(racks)
@@ -30,7 +41,7 @@ func (c *checker) checkDroppedRacks(previous *cluster.State, entry *consensusEnt
 		if len(change.GetPlace().GetDroppedCopyIds()) == 0 || after == nil {
 			continue
 		}
-		if countRacks(after, after) < countRacks(before, after) && c.state.SharesRackNeedlessly(after, c.state.CountRacks()) {
+		if countRacks(after, after) < countRacks(before, after) && view.state.SharesRackNeedlessly(after, view.state.CountRacks()) {
 			reportViolation("placement", "shard lost a rack in the change from {%v} to {%v}", before, after)
 		}
 	}

@@ -111,6 +111,7 @@ func (p *nodeProcess) sendHeartbeat() {
 	}
 	s.sendToLeader(health, func(c *controllerProcess) {
 		if !p.isGateway() {
+			c.fullDiskNodeIDs[s.record.Id] = health.IsDiskFull
 			c.leader.HandleHeartbeat(c.getTime(), s.record.Id, health)
 			c.leader.HandleStateVersion(s.record.Id, stateVersion)
 		}
