@@ -127,7 +127,7 @@ func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*se
 		for _, c := range report.Copies {
 			shard := state.GetShard(c.Shard)
 			isDamagedMember := shard.FindMemberOnNode(c.Copy, nodeID).GetIsDamaged() && !state.IsPrimaryAvailable(shard)
-			if shard.IsCopyKept(c.Copy, nodeID) || isDamagedMember || c.HasDiverged && shard != nil {
+			if shard.IsCopyKept(c.Copy, nodeID) && (c.LastSeqNo > 0 || c.IsDamaged) || isDamagedMember || c.HasDiverged && shard != nil {
 				hasDivergedCopy[c.Shard] = hasDivergedCopy[c.Shard] || c.HasDiverged
 				hasDamagedMember[c.Shard] = hasDamagedMember[c.Shard] || isDamagedMember
 				nodeNames[c.Shard] = append(nodeNames[c.Shard], state.Nodes[nodeID].GetName())

@@ -19,8 +19,11 @@ func TestKeptCopyOfAnUnavailableShardIsNotCalledDamaged(t *testing.T) {
 		Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
 		Shards:  []*protocol.Shard{{Id: 1, PrimaryCopyId: 3, LastKeptCopyId: 2, InSync: []*protocol.Copy{{Id: 3, NodeId: 1}}}},
 	})
-	problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2}}}})
-	if len(problems) != 1 || !strings.Contains(problems[0].Description, "keeps copies from before accept-data-loss on n2") {
+	problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{
+		1: {Copies: []service.CopyReport{{Shard: 1, Copy: 1}}}, // An empty rebuild has nothing to salvage.
+		2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2, LastSeqNo: 1}}},
+	})
+	if len(problems) != 1 || !strings.Contains(problems[0].Description, "keeps copies from before accept-data-loss on n2.") {
 		t.Errorf("problems=%v, expected the kept copy on n2", problems)
 	}
 }
@@ -36,8 +39,8 @@ func TestKeptCopyWithTheIDOfAnotherNodesCopyIsReported(t *testing.T) {
 		})
 		problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{
 			1: {Copies: []service.CopyReport{{Shard: 1, Copy: 1}}},
-			2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2}}},
-			3: {Copies: []service.CopyReport{{Shard: 1, Copy: 3}, {Shard: 9, Copy: 1}}}, // An obsolete copy, and one of an unknown shard.
+			2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2, LastSeqNo: 1}}},
+			3: {Copies: []service.CopyReport{{Shard: 1, Copy: 3, LastSeqNo: 1}, {Shard: 9, Copy: 1, LastSeqNo: 1}}}, // An obsolete copy, and one of an unknown shard.
 		})
 		if len(problems) != 1 || !strings.HasSuffix(problems[0].Description, "keeps copies from before accept-data-loss on n2.") {
 			t.Errorf("isMemberDamaged=%t: problems=%v, expected only the kept copy on n2", isMemberDamaged, problems)
