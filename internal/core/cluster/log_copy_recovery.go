@@ -46,12 +46,23 @@ func (s *State) appendExtendedCopy(copies []reportedCopy) []reportedCopy {
 	return copies
 }
 
+// listPrefixCopies returns the copies whose entries are all in the log of intact[0].
+func listPrefixCopies(intact []reportedCopy) (copies []*protocol.Copy) {
+	for _, stored := range intact[1:] {
+		if lineage.CountMissingEntries(stored.lineage, stored.LastSeqNo, intact[0].lineage) == 0 {
+			copies = append(copies, &protocol.Copy{Id: stored.CopyId, NodeId: stored.node.Id})
+		}
+	}
+	return copies
+}
+
 // attachLogCopy follows an operator's command that has given the term to a complete copy which lacks entries of source. The command's
 // trust passes to source, which becomes the only verified member, and the term loses its owner. The ordinary promotion therefore makes
 // the complete copy fetch those entries first. The other members are witnesses for a candidate that reaches sourceEnd, unless that is zero.
 //
 // A node has only one member. So a complete copy on the node of source waits as a recovering candidate, and an empty member holds the term.
-func (e *editor) attachLogCopy(shard *protocol.Shard, source *protocol.Copy, logStart []byte, sourceEnd protocol.Position) {
+// The complete copies in alternatives are recovering candidates too, in case the chosen one is lost before its fetch.
+func (e *editor) attachLogCopy(shard *protocol.Shard, source *protocol.Copy, logStart []byte, sourceEnd protocol.Position, alternatives []*protocol.Copy) {
 	if chosen := shard.GetPrimary(); chosen.NodeId == source.NodeId {
 		shard.Recovering = []*protocol.Copy{{Id: chosen.Id, NodeId: chosen.NodeId}}
 	}
@@ -69,4 +80,10 @@ func (e *editor) attachLogCopy(shard *protocol.Shard, source *protocol.Copy, log
 	shard.InSync = slices.Insert(others, 1, logCopy)[:max(2, shard.MinInSyncCopies)]
 	shard.InSync[0].IsFailed = false
 	shard.LogStart, shard.PrimaryCopyId, shard.PrimaryIncarnation = logStart, shard.InSync[0].Id, 0
+	for _, listed := range alternatives {
+		if !listed.IsLogCopy && !listed.IsDamaged && shard.FindCopy(listed.Id) == nil &&
+			findIndexByNode(slices.Concat(shard.OmitLogCopies().InSync, shard.Recovering), listed.NodeId) < 0 {
+			shard.Recovering = append(shard.Recovering, &protocol.Copy{Id: listed.Id, NodeId: listed.NodeId})
+		}
+	}
 }

@@ -23,7 +23,7 @@ func recoverWithLogCopy(t *testing.T, base *cluster.State) *fixture {
 	}
 	state := cluster.RecoverState(base, reports, 0).State
 	f := &fixture{t: t, state: state, follower: state, registrationID: 100}
-	f.expectShard("term=67108865 primary=1 in_sync=[1@1 4@4] recovering=[]")
+	f.expectShard("term=67108865 primary=1 in_sync=[1@1 4@4] recovering=[2@2 3@3]")
 	return f
 }
 
@@ -53,4 +53,5 @@ func TestRecoveredCopyIsPromotedOnlyAfterItsFetch(t *testing.T) {
 	f.expectApplied(f.buildRegistration(4, 4))
 	f.expectRefused(buildPromotion(map[uint64]uint64{1: 15, 4: 15}), "two members")
 	f.expectApplied(buildPromotion(map[uint64]uint64{1: 20, 4: 20}))
+	f.expectShard("term=67108866 primary=1 in_sync=[1@1 4@4] recovering=[]")
 }

@@ -108,7 +108,11 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	e.completeHandoff(shard)
 	oldPrimary, candidate := shard.GetPrimary(), shard.FindMember(promotion.CandidateCopyId)
 	isVerified := candidate != nil && e.IsCopyVerified(candidate)
+	followsAttachment := shard.UsesLogCopies() && oldPrimary.VerifiedIncarnation == 0
 	admitBaseCopy(shard, promotion.CandidateCopyId)
+	if followsAttachment {
+		shard.Recovering = nil // A candidate of attachLogCopy can have entries that the new primary lacks, and must not catch up.
+	}
 	e.startTerm(shard, shard.FindMember(promotion.CandidateCopyId))
 	if !isVerified {
 		e.recordUnverifiedTerm(shard)
@@ -153,7 +157,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 		shard.LastKeptCopyId = e.lastCopyID
 	}
 	primary, logCopy, _ := e.findAcceptedCopies(shard, request)
-	logStart := shard.LogStart
+	logStart, alternatives := shard.LogStart, slices.Concat(shard.InSync, shard.BaseCopies, shard.Recovering)
 	shard.LogStart, shard.BaseCopies = nil, nil
 	if primary == nil {
 		primary = e.allocateCopy(node.Id)
@@ -171,7 +175,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	e.startTerm(shard, primary)
 	e.startHistory(shard)
 	if logCopy != nil {
-		e.attachLogCopy(shard, logCopy, logStart, protocol.Position{})
+		e.attachLogCopy(shard, logCopy, logStart, protocol.Position{}, alternatives)
 	}
 	if e.HasVersion(VersionDiskStamps) && e.GetRecordedStamp(node.Id).GetIncarnation() < node.Incarnation {
 		e.deferSoleVerification(shard, node.SavedIncarnation)

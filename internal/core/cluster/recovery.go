@@ -149,7 +149,7 @@ func (e *editor) recoverShard(saved, shard *protocol.Shard, copies []reportedCop
 		shard.LogStart, shard.BaseCopies = nil, nil
 		if source := intact[0].source; source != nil {
 			e.assignCopies(shard, intact[:1], false)
-			e.attachLogCopy(shard, &protocol.Copy{Id: source.CopyId, NodeId: source.node.Id}, source.LogStart, source.GetPosition())
+			e.attachLogCopy(shard, &protocol.Copy{Id: source.CopyId, NodeId: source.node.Id}, source.LogStart, source.GetPosition(), listPrefixCopies(intact))
 		} else {
 			e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
 		}
