@@ -138,10 +138,13 @@ func (s *State) FindFetchSource(shard *protocol.Shard, replies []*protocol.SealR
 		return nil
 	}
 	highest := slices.MaxFunc(replies, func(a, b *protocol.SealReply) int { return a.GetPosition().Compare(b.GetPosition()) })
-	if !shard.FindMember(highest.CopyId).GetIsLogCopy() || !s.HasEnoughWitnesses(shard, replies, highest.GetPosition()) {
+	index := slices.IndexFunc(replies, func(reply *protocol.SealReply) bool { // A primary that is cut off can have the same position.
+		return shard.FindMember(reply.CopyId).GetIsLogCopy() && reply.GetPosition() == highest.GetPosition()
+	})
+	if index < 0 || !s.HasEnoughWitnesses(shard, replies, highest.GetPosition()) {
 		return nil
 	}
-	return highest
+	return replies[index]
 }
 
 // ReachesLogStart reports whether a complete copy whose log ends at position can fetch the entries of the shard's log copies.

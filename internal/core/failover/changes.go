@@ -79,7 +79,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 		l.proposals.shards[id] = true
 		changes = append(changes, change)
 	}
-	isChanging := func(id protocol.ShardID) bool { return l.proposals.shards[id] || l.promoter.promotions[id] != nil }
+	isChanging := func(id protocol.ShardID) bool { return l.proposals.shards[id] || l.promoter.isPromoting(id) }
 	isBusy := func(id protocol.ShardID) bool {
 		return isChanging(id) || l.state.GetShard(id).GetSuccessorCopyId() != 0
 	}

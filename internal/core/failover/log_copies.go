@@ -30,17 +30,31 @@ func (l *Leader) placeLogCopies(change *protocol.ShardChange) *protocol.ShardCha
 	return change
 }
 
-// listBaseCandidates returns the base copies if the primary is down or degraded. A primary that works adds them as members instead.
-// Recovering copies may be empty, so they do not justify sealing a primary that is up.
+// listBaseCandidates returns the base copies and the recovering candidates if the primary is down or degraded. A primary that works
+// adds them as members instead.
 func (p *promoter) listBaseCandidates(shard *protocol.Shard) []*protocol.Copy {
-	switch {
-	case !shard.UsesLogCopies():
-	case !p.detector.IsPrimaryUp(shard):
-		return slices.Concat(shard.BaseCopies, shard.ListRecoveringCandidates())
-	case p.detector.GetNode(shard.GetPrimary().NodeId).Status.IsDegraded:
-		return shard.BaseCopies
+	if !shard.UsesLogCopies() || p.detector.IsPrimaryUp(shard) && !p.detector.GetNode(shard.GetPrimary().NodeId).Status.IsDegraded {
+		return nil
 	}
-	return nil
+	return slices.Concat(shard.BaseCopies, shard.ListRecoveringCandidates())
+}
+
+// isProbing reports whether only recovering candidates could replace a primary that is up, and none has answered. They may
+// be empty, so nothing else is sealed yet. The promotion then has no timeout, and does not delay the shard's other changes.
+func (p *promoter) isProbing(shard *protocol.Shard, current *promotion) bool {
+	if !shard.UsesLogCopies() || len(current.replies) > 0 || !p.detector.IsPrimaryUp(shard) || !p.shouldPromote(shard) {
+		return false
+	}
+	limit := p.getCandidateLimit(shard)
+	return !slices.ContainsFunc(p.listSealableMembers(shard), func(listed *protocol.Copy) bool {
+		return !listed.IsLogCopy && isReplyExpected(shard, listed) && p.detector.GetNode(listed.NodeId).Status.Rank < limit
+	})
+}
+
+// isPromoting reports whether a change of the shard would void a seal that some copy may have accepted.
+func (p *promoter) isPromoting(id protocol.ShardID) bool {
+	current := p.promotions[id]
+	return current != nil && !p.isProbing(p.state.GetShard(id), current)
 }
 
 // canPromoteWithLogCopy reports whether a verified log copy among sealable could justify the promotion of a complete copy that ranks below limit.
@@ -55,6 +69,9 @@ func (p *promoter) canPromoteWithLogCopy(sealable []*protocol.Copy, limit detect
 // their seals could only stop a primary that still works.
 func (p *promoter) listSealTargets(shard *protocol.Shard, current *promotion) []*protocol.Copy {
 	sealable := p.listSealableMembers(shard)
+	if p.isProbing(shard, current) {
+		return slices.DeleteFunc(sealable, func(listed *protocol.Copy) bool { return isReplyExpected(shard, listed) })
+	}
 	if !shard.UsesLogCopies() || slices.ContainsFunc(sealable, func(listed *protocol.Copy) bool {
 		return !listed.IsLogCopy && cluster.ReachesLogStart(shard, current.findReply(listed.Id).GetPosition())
 	}) {

@@ -40,7 +40,9 @@ type promotion struct {
 	// quorumRound must be confirmed before any seal is sent.
 	quorumRound uint64
 
-	isSealed               bool
+	isSealed bool
+	// wasProbing means that the latest seals went to recovering candidates only. sealTime starts with the next ones.
+	wasProbing             bool
 	sealTime, nextSendTime time.Duration
 	replies                []*protocol.SealReply
 }
@@ -135,8 +137,8 @@ func (p *promoter) sendSeals(proposedShards map[protocol.ShardID]bool) {
 		if current.quorumRound > p.quorum.confirmedRound || p.now < current.nextSendTime || proposedShards[id] {
 			continue
 		}
-		if !current.isSealed {
-			current.isSealed, current.sealTime = true, p.now
+		if isProbing := p.isProbing(shard, current); !current.isSealed || current.wasProbing {
+			current.isSealed, current.wasProbing, current.sealTime = true, isProbing, p.now
 		}
 		current.nextSendTime = p.now + sealRetryInterval
 		for _, member := range p.listSealTargets(shard, current) {
@@ -214,7 +216,7 @@ func (p *promoter) concludePromotion(shard *protocol.Shard, current *promotion) 
 			ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, CandidateCopyId: candidate.Id,
 			Replies: p.excludeDegradedReplies(shard, candidate, replies),
 		}}}
-	case limit == detector.RankDown || shouldPromote && elapsed < p.getHandoffTimeout(shard):
+	case limit == detector.RankDown || shouldPromote && (current.wasProbing || elapsed < p.getHandoffTimeout(shard)):
 		return nil
 	case shouldPromote:
 		p.detector.DelayHandoffs(shard.GetPrimary().NodeId, handoffRetryDelay)

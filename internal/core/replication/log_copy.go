@@ -26,13 +26,16 @@ func (m *CopyManager) createLogCopy(shard *protocol.Shard, id protocol.CopyID) {
 
 // planLogStart returns ShardChange.LogStart. Without a waiting request, a rebuild restores the shard at a lower cost. A shard
 // without committed entries needs no log copy, because an empty complete copy is as quick to add.
+//
+// A failed log copy is replaced without a waiting request: none reaches a primary that is cut off, and only a second
+// unreachable node shows the leader that the primary is at fault.
 func (p *primary) planLogStart() []byte {
 	m := p.manager
 	hasBusyLogCopy := slices.ContainsFunc(p.followers, (*follower).isBusyLogCopy) // The leader replaces it if its disk is full.
 	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !p.needsSubstitute() || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
 		return nil
 	}
-	if !hasBusyLogCopy && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {
+	if !p.config.UsesLogCopies() && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {
 		return nil
 	}
 	return p.getLineage().TruncateAfter(p.committed).EncodeLogStart()
