@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +55,12 @@ func salvageAfterTwoOldDisks(t *testing.T, isReplaced bool) {
 	problem := "Shard scans/0 has lost acknowledged writes that copies on " + intact.Name + " still hold"
 	f.RequireNoError(intact.Start())
 	f.waitForReport(problem)
+	testcluster.WaitUntil(t, func(context.Context) error {
+		if log, err := os.ReadFile(intact.LogPath); err != nil || !strings.Contains(string(log), `level=ERROR msg="alarm`) {
+			return errors.Join(err, fmt.Errorf("the log of %s has no alarm", intact.Name))
+		}
+		return nil
+	})
 	time.Sleep(7 * time.Second) // A node deletes any other unlisted copy after 5 s.
 	f.RequireNoError(intact.Stop())
 	outputPath := filepath.Join(t.TempDir(), "salvaged.jsonl")

@@ -3,8 +3,10 @@ package operations
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -86,6 +88,56 @@ func TestWriteJustBeforeACrashIsImportedOrNamed(t *testing.T) {
 	f.RequireNoError(err)
 	f.requireSources(map[string]string{"last": `{"state":"last"}`})
 	f.requireDocuments()
+}
+
+// Only the primary logs a deletion and a replacement. All nodes crash, and the two others continue without those writes.
+func TestSalvageDoesNotApplyTheWritesOfADeposedPrimary(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}, 1, 2)
+	expected := map[string]string{"deleted": `{"n":1}`, "replaced": `{"n":1}`, "untouched": `{"n":1}`}
+	for id, source := range expected {
+		f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/"+id, source)
+	}
+	f.RequireEqualCopies()
+	primary, replicas := f.RequireCopies("scans", 0)
+	controller := f.GetControllers()[0]
+	controller.Kill()
+	killAfterCommitMarks(replicas...)
+	const bulk = `{"delete":{"_id":"deleted"}}` + "\n" + `{"index":{"_id":"replaced"}}` + "\n" + `{"state":"vanished"}` + "\n"
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		_, err := f.RequireClient(primary).Send(ctx, http.MethodPost, "/scans/_bulk?timeout=200ms", []byte(bulk))
+		return errors.Join(err, findInFiles(filepath.Join(primary.DataDirectory, "log"), "vanished"))
+	})
+	primary.Kill()
+	f.RequireNoError(devcluster.StartAll(controller, replicas[0], replicas[1]))
+	expected["later"] = "{}"
+	f.writeWhenAvailable(http.MethodPut, "later", expected["later"])
+	f.requireSources(expected)
+	killAfterCommitMarks(replicas...)
+
+	path := f.salvageNodes(f.GetNodes()...)
+	lines, err := os.ReadFile(path)
+	f.RequireNoError(err)
+	confirmed, unconfirmedCount := map[string]string{}, 0
+	for line := range bytes.Lines(lines) {
+		var record struct {
+			ID            string          `json:"_id"`
+			Source        json.RawMessage `json:"_source"`
+			IsUnconfirmed bool            `json:"_unconfirmed"`
+		}
+		f.RequireNoError(json.Unmarshal(line, &record))
+		if record.IsUnconfirmed {
+			unconfirmedCount++
+		} else if expected[record.ID] != "" {
+			confirmed[record.ID] += string(record.Source)
+		}
+	}
+	if !maps.Equal(confirmed, expected) || unconfirmedCount != 2 {
+		t.Fatalf("salvage wrote confirmed=%v and unconfirmedCount=%d, expected %v and 2", confirmed, unconfirmedCount, expected)
+	}
+	f.RequireNoError(devcluster.StartAll(f.GetNodes()...))
+	f.RequireGreen()
+	f.requireRefusal("rejected lines: 2;", "import", "--index", "scans", path)
+	f.requireSources(expected)
 }
 
 // The outdated copy's node is the first primary, so the two files end in different terms.
