@@ -171,8 +171,8 @@ func TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace(t *testing.T) {
 		expectsRemoval bool
 	}{
 		"other disks have space":       {6, nil, true},
-		"the rack has no other node":   {3, nil, false},
-		"the replacement lacks space":  {6, []protocol.NodeID{4}, false},
+		"the rack has no other node":   {3, nil, true},
+		"the replacement lacks space":  {6, []protocol.NodeID{4}, true},
 		"the other members lack space": {6, []protocol.NodeID{2, 5}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -190,6 +190,15 @@ func TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace(t *testing.T) {
 			}
 			h.nodes[1].health = &protocol.NodeHealth{IsDiskFull: true}
 			h.runFor(500 * time.Millisecond)
+			if hasReplacement := test.nodeCount == 6 && test.nearlyFullIDs == nil; !hasReplacement {
+				if !h.checkAllShards(func(shard *protocol.Shard) bool { return len(shard.InSync) == 3 }) {
+					t.Fatalf("shards=%v, expected no removal before further disk reports", slices.Collect(h.state.IterateShards))
+				}
+				for range 3 {
+					h.leader.HandleNodeMessage(h.now, 1, &protocol.NodeMessage{DiskReport: &protocol.DiskReport{AvailableSize: -1}})
+					h.runFor(500 * time.Millisecond)
+				}
+			}
 			if !h.isWritable() || !h.checkAllShards(func(shard *protocol.Shard) bool {
 				if test.expectsRemoval {
 					return !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == 1 })
@@ -219,12 +228,17 @@ func TestNewLeaderKeepsTheSpaceOfAFullMembersReplacement(t *testing.T) {
 			for index := range 30 {
 				node := h.nodeList[(firstIndex+index)%len(h.nodeList)]
 				report := &protocol.DiskReport{AvailableSize: 100 * copySize, CopySizes: map[protocol.CopyID]int64{}}
-				if node.id == 4 {
-					report.AvailableSize = 2 * copySize
+				switch node.id {
+				case 1:
+					report.AvailableSize, report.TransientSize = -1, 100*copySize // No copy has to leave without a replacement.
+				case 4:
+					report.AvailableSize = 5 * copySize / 2
 				}
 				for shard := range h.state.IterateShards {
 					for _, member := range shard.InSync {
-						report.CopySizes[member.Id] = copySize
+						if member.NodeId == node.id {
+							report.CopySizes[member.Id] = copySize
+						}
 					}
 				}
 				h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{DiskReport: report})

@@ -7,33 +7,66 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// planFullMemberRemoval moves a member on a full disk to recovering, so that its shard accepts writes again. A primary
-// is handed off first. The other members and a replacement must have space: when all disks fill together, a removal
-// would cost a copy and release almost no write. It reports whether it has planned a step.
+// planFullMemberRemoval takes a member on a full disk out of in_sync, so that its shard accepts writes again. A primary is handed off
+// first. The member becomes a recovering copy if a node can replace it, and otherwise leaves only with a batch of spaceRelease.
+// It reports whether it has planned a step.
 func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool {
-	index := slices.IndexFunc(shard.InSync, func(member *protocol.Copy) bool { return p.nodes[member.NodeId].condition.IsDiskFull })
-	if index < 0 || shard.IsRestoring || p.awaitsDiskReports() {
+	member := p.findFullMember(shard)
+	if member == nil || p.awaitsDiskReports() || !p.canSpareFullMember(shard, member) {
 		return false
 	}
+	released, isReleased := p.nodes[member.NodeId].release.batch[member.Id]
+	hasReplacement := p.canReplaceFullMember(shard)
+	if !hasReplacement && !isReleased {
+		return false
+	}
+	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion}
+	switch {
+	case member.Id == shard.PrimaryCopyId:
+		successor := p.findHandoffTarget(shard)
+		if successor != nil {
+			p.planHandoff(plan, shard, successor)
+		}
+		return successor != nil
+	case hasReplacement || released.isKept:
+		placement.FailedCopyIds = []protocol.CopyID{member.Id}
+		p.reserveReplacementSpace(shard)
+	default:
+		placement.DroppedCopyIds = []protocol.CopyID{member.Id}
+	}
+	plan.Placements = append(plan.Placements, placement)
+	return true
+}
+
+// findFullMember returns the first member on a full disk, or nil.
+func (p *Planner) findFullMember(shard *protocol.Shard) *protocol.Copy {
+	if index := slices.IndexFunc(shard.InSync, func(member *protocol.Copy) bool { return p.nodes[member.NodeId].condition.IsDiskFull }); index >= 0 {
+		return shard.InSync[index]
+	}
+	return nil
+}
+
+// canSpareFullMember requires space on the other members: when all disks fill together, a removal would cost a copy and release almost no write.
+func (p *Planner) canSpareFullMember(shard *protocol.Shard, full *protocol.Copy) bool {
 	isRemaining := func(member *protocol.Copy) bool {
 		node := p.nodes[member.NodeId]
 		return p.state.IsCopyStarted(member) && node.condition.IsHealthy && p.checkSpace(node, 1, 0)
 	}
-	if !cluster.HasSpareCopy(shard, isRemaining) || p.state.NeedsRackOfNode(shard, shard.InSync[index].NodeId, isRemaining) || !p.canReplaceFullMember(shard) {
-		return false
-	}
-	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion}
-	if fullID := shard.InSync[index].Id; fullID != shard.PrimaryCopyId {
-		placement.FailedCopyIds = []protocol.CopyID{fullID}
-		p.reserveReplacementSpace(shard)
-	} else if successor := p.findHandoffTarget(shard); successor != nil {
-		p.planHandoff(plan, shard, successor)
-		return true
-	} else {
-		return false
-	}
-	plan.Placements = append(plan.Placements, placement)
-	return true
+	return !shard.IsRestoring && cluster.HasSpareCopy(shard, isRemaining) && !p.state.NeedsRackOfNode(shard, full.NodeId, isRemaining)
+}
+
+// waitsForFullMember reports whether the shard refuses writes until a member on a full disk has been replaced.
+func (p *Planner) waitsForFullMember(shard *protocol.Shard) bool {
+	member := p.findFullMember(shard)
+	return member != nil && !p.canSpareFullMember(shard, member)
+}
+
+// hasFullNodeInFreeRack reports whether a node with a full disk is in a rack that none of the shard's started members is in.
+func (p *Planner) hasFullNodeInFreeRack(shard *protocol.Shard) bool {
+	finalNodes := p.classifyCopies(shard.OmitLogCopies()).finalNodes
+	return slices.ContainsFunc(p.nodeList, func(node *nodeEntry) bool {
+		return node.condition.IsDiskFull && !node.record.IsDraining && !containsRack(finalNodes, node.record.Rack)
+	})
 }
 
 // canReplaceFullMember reports whether a node with space is receiving a copy of the shard, or could. A size of at

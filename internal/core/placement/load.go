@@ -27,6 +27,7 @@ type nodeEntry struct {
 	// disk is nil until the node's first report. hasRefusedCopy is set if a copy has not fit since the latest one.
 	disk           *protocol.DiskReport
 	hasRefusedCopy bool
+	release        spaceRelease
 	// reservedSize is the sum of the shards' reservations on the node.
 	reservedSize int64
 	// unreportedSize is what the latest disk report lacks of the copies that have become members since.
@@ -217,18 +218,23 @@ type targetQuery struct {
 	// The copy may use ownReservation, and with ignoresReservations those of other shards.
 	ownReservation      reservation
 	ignoresReservations bool
+	// leavesHeadroom is for a shard that accepts writes without the copy.
+	leavesHeadroom bool
 }
 
-// getReservedSize returns the bytes on node that the new copy must leave to other shards.
+// getReservedSize returns the bytes on node that the new copy must leave to other shards, and to later writes.
 func (q *targetQuery) getReservedSize(node *nodeEntry) int64 {
-	switch {
-	case q.ignoresReservations:
+	if q.ignoresReservations {
 		return 0
-	case node == q.ownReservation.node:
-		return node.reservedSize - q.ownReservation.size
-	default:
-		return node.reservedSize
 	}
+	size := node.reservedSize
+	if node == q.ownReservation.node {
+		size -= q.ownReservation.size
+	}
+	if q.leavesHeadroom {
+		size += node.getHeadroom()
+	}
+	return size
 }
 
 func containsRack(nodes []*nodeEntry, rack string) bool {

@@ -182,6 +182,8 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 			return nodeIDs
 		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() {
 			return nodeIDs
+		} else if p.hasInheritedShards && len(shard.Recovering) == 0 && entry.primary.disk == nil && p.awaitsDiskReports() {
+			return nodeIDs // The missing copy may have left for lack of space, and its size is not known yet.
 		}
 		nextSender := entry.nextSender
 		if entry.getSender().outgoingCount >= recoveryLimit {
@@ -209,6 +211,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
 	}
 	query.avoidsFullNodes = size > 0 && !query.ignoresReservations
+	query.leavesHeadroom = !p.waitsForFullMember(shard)
 	query.avoidsBackoff = shard.TargetCopyCount == 1
 	target := p.findTarget(query)
 	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
@@ -257,9 +260,9 @@ func (p *Planner) CanAddCopy(shard *protocol.Shard) bool {
 	return p.findEventualTarget(shard, 0) != nil
 }
 
-// LacksSpaceForCopy reports whether the shard's size is all that keeps every node from taking another copy.
+// LacksSpaceForCopy reports whether disk space is all that keeps every node from taking another copy.
 func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
-	return p.CanAddCopy(shard) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
+	return (p.CanAddCopy(shard) || p.hasFullNodeInFreeRack(shard)) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
 }
 
 // CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could.

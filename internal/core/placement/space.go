@@ -14,6 +14,14 @@ func AddGrowthMargin(size int64) int64 {
 	return size + size/growthMarginDivisor
 }
 
+// headroomDivisor keeps a tenth of a node's capacity free for the writes that follow a repair.
+const headroomDivisor = 10
+
+// getHeadroom returns the available bytes that the repair of a shard that accepts writes must leave. Running merges return theirs.
+func (n *nodeEntry) getHeadroom() int64 {
+	return max(0, n.capacity/headroomDivisor-n.disk.GetTransientSize())
+}
+
 // SetDiskReport updates the free space, the copy sizes and the load of a node that exists in the state.
 func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
 	node := p.nodes[id]
@@ -36,6 +44,7 @@ func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport)
 		p.addLoadReport(node, report.Load)
 	}
 	node.capacity = computeCapacity(report)
+	p.updateSpaceRelease(node)
 	if change := max(node.usedSize-node.balancedSize, node.balancedSize-node.usedSize, node.capacity-node.balancedCapacity,
 		node.balancedCapacity-node.capacity); float64(change) >= balancingStep*float64(node.capacity) {
 		node.balancedSize, node.balancedCapacity, p.needsBalancePass = node.usedSize, node.capacity, true

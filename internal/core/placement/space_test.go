@@ -96,7 +96,7 @@ func TestFullMemberStaysForItsRack(t *testing.T) {
 
 func TestRemovalOfAFullMemberReservesSpaceForItsReplacement(t *testing.T) {
 	// Node 1 is full. Node 4 shares its rack, and has space for two of its six copies.
-	const shardCount, expectedCount = 6, 2
+	const shardCount, expectedCount, headroomSize = 6, 2, 280
 	options := placement.Options{MaxRecoveriesPerNode: 4}
 	f := newFixture(t, options, 4, 3)
 	f.applyChanges(clustertest.BuildIndexCreation("scans", shardCount, 2))
@@ -110,7 +110,11 @@ func TestRemovalOfAFullMemberReservesSpaceForItsReplacement(t *testing.T) {
 		f.planner.SetNodeCondition(1, placement.NodeCondition{IsUp: true, IsDiskFull: true, NeedsRebuild: needsRebuild})
 		for id := protocol.NodeID(2); id <= 4; id++ {
 			f.planner.SetNodeCondition(id, placement.NodeCondition{IsUp: true, IsHealthy: true, AcceptsPrimaries: true})
-			f.planner.SetDiskReport(id, &protocol.DiskReport{AvailableSize: expectedCount * placement.AddGrowthMargin(testCopySize), CopySizes: sizes})
+			report := &protocol.DiskReport{AvailableSize: expectedCount*placement.AddGrowthMargin(testCopySize) + headroomSize}
+			if id == 2 {
+				report.CopySizes = sizes
+			}
+			f.planner.SetDiskReport(id, report)
 		}
 		for range 3 {
 			if placements := f.buildPlan(false).Placements; len(placements) > 0 {

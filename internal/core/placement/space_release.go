@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+// Members that no node can replace leave a full disk in batches, each of which frees the node's headroom. A repair must leave that
+// headroom, so it cannot return them. See journal/bugs/rebuild-fills-the-rest-of-a-zone.md.
+
+// settlingReportCount is the number of disk reports before a batch. The node deletes its unlisted copies meanwhile, and the
+// reports then agree with the heartbeats.
+const settlingReportCount = 2
+
+// spaceRelease is the state of a node with a full disk.
+type spaceRelease struct {
+	// batch holds the members that leave, until their space is free.
+	batch map[protocol.CopyID]releasedCopy
+	// idleReportCount counts the reports since the disk filled, or since the last batch ended.
+	idleReportCount int
+}
+
+type releasedCopy struct {
+	shardID protocol.ShardID
+	size    int64
+	// isKept makes it a recovering copy, because its deletion would not help.
+	isKept bool
+}
+
+// updateSpaceRelease follows each disk report of node.
+func (p *Planner) updateSpaceRelease(node *nodeEntry) {
+	release := &node.release
+	if !node.condition.IsDiskFull {
+		*release = spaceRelease{}
+		return
+	}
+	maps.DeleteFunc(release.batch, func(id protocol.CopyID, released releasedCopy) bool { return !p.isReleasePending(node, id, released) })
+	if release.idleReportCount++; len(release.batch) == 0 && release.idleReportCount > settlingReportCount && !p.awaitsDiskReports() {
+		release.batch = p.chooseReleasedCopies(node)
+	}
+	if len(release.batch) > 0 {
+		release.idleReportCount, p.needsRepairPass = 0, true
+	}
+}
+
+// isReleasePending reports whether the copy has yet to leave, or its node is about to delete it.
+func (p *Planner) isReleasePending(node *nodeEntry, id protocol.CopyID, released releasedCopy) bool {
+	shard := p.state.GetShard(released.shardID).OmitLogCopies()
+	if member := shard.FindMember(id); member != nil {
+		return p.mustLeaveWithoutReplacement(shard, member)
+	}
+	return shard != nil && !released.isKept && node.disk.GetCopySizes()[id] > 0 && p.state.CountStartedCopies(shard) >= max(2, int(shard.MinInSyncCopies)) &&
+		!slices.ContainsFunc(shard.Recovering, func(recovering *protocol.Copy) bool { return p.nodes[recovering.NodeId].condition.IsUp })
+}
+
+func (p *Planner) mustLeaveWithoutReplacement(shard *protocol.Shard, member *protocol.Copy) bool {
+	return p.canSpareFullMember(shard, member) && !p.canReplaceFullMember(shard)
+}
+
+// chooseReleasedCopies takes the largest copies first. So few shards lose one, and none of those copies fits into the surplus that the last one frees.
+func (p *Planner) chooseReleasedCopies(node *nodeEntry) map[protocol.CopyID]releasedCopy {
+	candidates := map[protocol.CopyID]releasedCopy{}
+	var totalSize int64
+	for id := range node.shards {
+		shard := p.state.GetShard(id).OmitLogCopies()
+		for _, member := range shard.GetInSync() {
+			if member.NodeId == node.record.Id && p.mustLeaveWithoutReplacement(shard, member) {
+				candidates[member.Id] = releasedCopy{shardID: id, size: node.disk.GetCopySizes()[member.Id]}
+				totalSize += candidates[member.Id].size
+			}
+		}
+	}
+	// A disk that lacks inodes has available bytes. Other files can take more than these copies would free.
+	spareSize := node.disk.GetAvailableSize() + node.disk.GetTransientSize()
+	isDeletionUseless := node.disk.GetAvailableSize() > 0 || spareSize+totalSize <= 0
+	missingSize := node.capacity/headroomDivisor - spareSize
+	batch := map[protocol.CopyID]releasedCopy{}
+	for _, id := range slices.SortedFunc(maps.Keys(candidates), func(a, b protocol.CopyID) int {
+		return cmp.Or(cmp.Compare(candidates[b].size, candidates[a].size), cmp.Compare(a, b))
+	}) {
+		if missingSize <= 0 && !isDeletionUseless {
+			break
+		}
+		released := candidates[id]
+		// The node deletes no copy of a shard with a single member.
+		released.isKept = isDeletionUseless || released.size == 0 || len(p.state.GetShard(released.shardID).InSync) <= 2
+		if batch[id] = released; !released.isKept {
+			missingSize -= released.size
+		}
+	}
+	return batch
+}
