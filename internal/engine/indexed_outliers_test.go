@@ -34,22 +34,27 @@ func (e *testEngine) requireIndexedIDs(t *testing.T, m *model, isBounded bool, e
 	}
 }
 
-func TestOneOversizedFieldFailsNoSearch(t *testing.T) {
-	e, m, _ := openIndexedEngine(t, "depot,time")
+func TestOversizedFieldsAreSearchedLikeOthers(t *testing.T) {
+	e, m, _ := openIndexedEngine(t, "depot,time", "time", "order")
+	longKeyword := strings.Repeat("a", fields.MaxKeywordSize+1)
 	for id, members := range map[string]string{
 		"normal":      `"time":5,"order":"b"`,
-		"most-values": `"order":"c","time":` + formatArray(fields.MaxValueCount, "%d"),
-		"many-values": `"order":"a","time":` + formatArray(fields.MaxValueCount+1, "%d"),
+		"most-values": `"order":"c","time":` + formatArray(fields.MaxValueCount-2, "%d"),
+		"many-values": `"order":"a","time":` + formatArray(150_000, "%d"),
 		"longest":     `"time":6,"order":"` + strings.Repeat(`\u0000`, fields.MaxKeywordSize) + `"`,
-		"too-long":    `"time":7,"order":"` + strings.Repeat("a", fields.MaxKeywordSize+1) + `"`,
+		"too-long":    `"time":7,"order":"` + longKeyword + `"`,
 	} {
 		e.Apply(1, m.appendWrite(protocol.NewKey("", id), []byte(`{"depot":"a",`+members+`}`)))
 	}
 	const atDepot = `{"term":{"depot":"a"}}`
 	e.requireIndexedIDs(t, m, false, map[[2]string]string{
-		{atDepot, `[{"time":"desc"}]`}:                                    "most-values too-long longest normal many-values",
-		{atDepot, `["order","time"]`}:                                     "longest many-values normal most-values too-long",
-		{`{"bool":{"filter":[` + atDepot + `,{"term":{"time":5}}]}}`, ""}: "most-values normal",
+		{atDepot, `[{"time":"desc"}]`}:                                    "many-values most-values too-long longest normal",
+		{atDepot, `["order","time"]`}:                                     "longest many-values too-long normal most-values",
+		{`{"bool":{"filter":[` + atDepot + `,{"term":{"time":5}}]}}`, ""}: "many-values most-values normal",
+		{`{"term":{"time":123456}}`, ""}:                                  "many-values",
+		{`{"term":{"time":150000}}`, ""}:                                  "",
+		{`{"term":{"order":"` + longKeyword + `"}}`, ""}:                  "too-long",
+		{`{"term":{"order":"` + longKeyword[1:] + `"}}`, ""}:              "",
 	})
 }
 

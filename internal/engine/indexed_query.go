@@ -81,31 +81,64 @@ func (e *Engine) GetShard(copyID protocol.CopyID) protocol.ShardID {
 
 // ExecuteIndexedQuery reads each copy at one applied position, and merges their results. It yields like background work.
 func (e *Engine) ExecuteIndexedQuery(q *IndexedQuery) (protocol.ReadResult, error) {
+	job := background.StartJob(e.lifetime, background.PriorityNormal, nil)
+	defer job.Finish()
+	s := e.newIndexedSearch(q, job)
+	var isFilled bool
+	var err error
+	if scrollName := s.getScrollName(); scrollName != "" {
+		if isFilled, err = s.readScrollPage(scrollName); !isFilled {
+			s = e.newIndexedSearch(q, job)
+		}
+	}
+	if !isFilled && err == nil {
+		err = s.searchCopies()
+	}
+	switch {
+	case errors.Is(err, errResultTooLarge):
+		return protocol.ReadResult{Outcome: protocol.OutcomeTooLarge}, nil
+	case err != nil:
+		return protocol.ReadResult{}, err
+	case q.IsBounded && s.collector.IsWorkExhausted():
+		return protocol.ReadResult{}, ErrNeedsScan
+	}
+	return s.collector.BuildResult(), nil
+}
+
+func (e *Engine) newIndexedSearch(q *IndexedQuery, job *background.Job) *indexedSearch {
 	maxWork := query.MaxWork
 	if q.IsBounded {
-		maxWork = min(boundedIndexedQueryFactor*e.options.maxBoundedSearchSize+boundedCopyWork*len(q.Copies), maxWork)
+		maxWork = min(boundedIndexedQueryFactor*e.options.maxBoundedSearchSize+boundedCopyWork*len(q.Copies), maxWork-1)
 	}
-	s := &indexedSearch{IndexedQuery: q, engine: e, collector: query.NewIndexCollector(q.Read.Query.Encoded, int(q.Read.Limit), maxWork)}
-	s.job = background.StartJob(e.lifetime, background.PriorityNormal, nil)
-	defer s.job.Finish()
-	s.collector.OmittedShardNumbers, s.collector.Pace = q.OmittedShardNumbers, s.job.AddRecord
+	s := &indexedSearch{IndexedQuery: q, engine: e, job: job, collector: query.NewIndexCollector(q.Read.Query.Encoded, int(q.Read.Limit), maxWork)}
+	s.collector.OmittedShardNumbers, s.collector.Pace = q.OmittedShardNumbers, job.AddRecord
 	if e.options.GetDefinitions != nil {
 		s.definitions, _ = e.options.GetDefinitions(e.GetShard(q.Copies[0]))
 	}
 	s.scans = s.collector.PlanScans(s.definitions)
-	for _, copyID := range q.Copies {
-		if err := s.searchCopy(copyID); errors.Is(err, errResultTooLarge) {
-			return protocol.ReadResult{Outcome: protocol.OutcomeTooLarge}, nil
+	return s
+}
+
+func (s *indexedSearch) getScrollName() string {
+	if len(s.scans) == 0 {
+		return ""
+	}
+	return s.collector.GetScrollName(s.scans[0])
+}
+
+func (s *indexedSearch) searchCopies() error {
+	for i := 0; i < len(s.Copies) && !s.collector.HasFailed(); i++ {
+		s.collector.CopyIndex = i
+		if err := s.searchCopy(s.Copies[i]); errors.Is(err, errResultTooLarge) {
+			return err
 		} else if err != nil {
-			return protocol.ReadResult{}, e.handleReadError(copyID, err)
-		} else if s.collector.HasFailed() {
-			break
+			return s.engine.handleReadError(s.Copies[i], err)
 		}
 	}
-	if q.IsBounded && s.collector.IsWorkExhausted() {
-		return protocol.ReadResult{}, ErrNeedsScan
+	if s.IsBounded && s.collector.IsWorkExhausted() {
+		return ErrNeedsScan
 	}
-	return s.collector.BuildResult(), nil
+	return nil
 }
 
 func (s *indexedSearch) searchCopy(copyID protocol.CopyID) (err error) {
@@ -149,19 +182,29 @@ func (s *indexedSearch) searchCopy(copyID protocol.CopyID) (err error) {
 
 // loadSources completes the hits from the current copy, which are those without a source.
 func (s *indexedSearch) loadSources() error {
-	hits, keySize, sourceSize := s.collector.ListHits(), 0, 0
+	hits, size := s.collector.ListHits(), hitSizes{}
 	for i := range hits {
 		if hit := &hits[i].Document; hit.Source == nil {
 			if err := s.UseDocument(hit.Key, func(loaded *protocol.Document) { hit.Source = bytes.Clone(loaded.Source) }); err != nil {
 				return err
 			}
 		}
-		keySize, sourceSize = keySize+documentOverheadSize+len(hits[i].Document.Key)+len(hits[i].SortKey), sourceSize+len(hits[i].Document.Source)
-		if isResultTooLarge(keySize, sourceSize) {
-			return errResultTooLarge
-		} else if s.IsBounded && sourceSize > s.engine.options.maxCandidateSourceSize {
-			return ErrNeedsScan
+		if err := s.addHitSize(&size, &hits[i]); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+type hitSizes struct{ keySize, sourceSize int }
+
+// addHitSize fails once the hits are too large for a result, or for a bounded query.
+func (s *indexedSearch) addHitSize(sum *hitSizes, hit *query.Hit) error {
+	sum.keySize, sum.sourceSize = sum.keySize+documentOverheadSize+len(hit.Document.Key)+len(hit.SortKey), sum.sourceSize+len(hit.Document.Source)
+	if isResultTooLarge(sum.keySize, sum.sourceSize) {
+		return errResultTooLarge
+	} else if s.IsBounded && sum.sourceSize > s.engine.options.maxCandidateSourceSize {
+		return ErrNeedsScan
 	}
 	return nil
 }

@@ -25,3 +25,25 @@ func TestIndexedSearchReadsOnlyGrantedIndices(t *testing.T) {
 	}
 	f.RequireStatus(http.StatusForbidden, "PUT /public/_settings", setting, headers...)
 }
+
+func TestScrollKeepsItsIndicesWhenGrantsChange(t *testing.T) {
+	f := startFixture(t)
+	for _, index := range []string{"/public", "/private"} {
+		f.requireAdminStatus(http.StatusOK, "PUT "+index+"/_mapping", `{"properties":{"depot":{"type":"keyword"}}}`)
+		for _, id := range []string{"a", "b"} {
+			f.requireAdminStatus(http.StatusCreated, "PUT "+index+"/_doc/"+id, `{"depot":"OSL"}`)
+		}
+	}
+	f.requireAdminStatus(http.StatusOK, "PUT /public/_settings", `{"index.indexed_fields":["depot"]}`)
+	headers := buildAuthorization("clerk", testPassword)
+	for _, search := range []string{`{"query":{"term":{"depot":"OSL"}},"size":1}`, `{"query":{"ids":{"values":["a","b"]}},"size":1}`} {
+		f.putUser("clerk", rest.RoleRead, "public")
+		nextPage := `{"scroll_id":` + f.RequireStatus(http.StatusOK, "POST /_search?scroll=1m", search, headers...).GetField("_scroll_id").Raw + `}`
+		f.putUser("clerk", rest.RoleRead, "*")
+		if hit := f.RequireStatus(http.StatusOK, "POST /_search/scroll", nextPage, headers...).GetField("hits.hits.0.[_index,_id]").Raw; hit != `["public","b"]` {
+			t.Errorf("the second page of %s has the hit %s, expected the second one of the index public", search, hit)
+		}
+		f.putUser("clerk", rest.RoleRead, "private")
+		f.RequireStatus(http.StatusForbidden, "POST /_search/scroll", nextPage, headers...)
+	}
+}

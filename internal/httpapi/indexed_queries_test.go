@@ -179,3 +179,38 @@ func TestFloodOfIndexedSearchesIsRefusedBeforeItsReads(t *testing.T) {
 		t.Errorf("the statuses are %v and the reads have %d ranks; expected at most %d searches, each with one rank, and 429 otherwise", counts, len(readCountsByRank), maxCount)
 	}
 }
+
+func TestPagesOfOneScrollShareANumber(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", strings.Replace(indexedByNumber, "12", "1", 1))
+	var numbers []uint64
+	interceptIndexedReads(t, backend, func(request *protocol.Request, received *plan.Plan) (uint64, *plan.Partial) {
+		if request.Read.Limit > 0 {
+			numbers = append(numbers, received.ScrollNumber)
+		}
+		return 0, &plan.Partial{}
+	})
+	const search = `{"query":{"term":{"number":7}}}`
+	page := client.RequireStatus(200, "POST /scans/_search?scroll=1m", search)
+	client.RequireStatus(200, "POST /_search/scroll", `{"scroll_id":`+page.GetField("_scroll_id").Raw+`}`)
+	client.RequireStatus(200, "POST /scans/_search?scroll=1m", search)
+	client.RequireStatus(200, "POST /scans/_search", search)
+	if len(numbers) != 4 || numbers[0] == 0 || numbers[1] != numbers[0] || numbers[2] == numbers[0] || numbers[3] != 0 {
+		t.Errorf("the scroll numbers are %v, expected one for each scroll, and zero for a search", numbers)
+	}
+}
+
+func TestTermsOfOneLargeArrayTakeSeveralPasses(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", indexedByNumber)
+	values := make([]string, 300_000)
+	for i := range values {
+		values[i] = fmt.Sprint(i)
+	}
+	client.RequireStatus(201, "PUT /scans/_doc/large?routing=P1", `{"number":[`+strings.Join(values, ",")+`]}`)
+	client.RequireStatus(201, "PUT /scans/_doc/small?routing=P1", `{"number":[7,299999]}`)
+	for _, filter := range []string{`{"number":7}`, `{"_routing":"P1"}`} {
+		response := client.RequireStatus(200, "POST /scans/_search?timeout=1m", `{"query":{"term":`+filter+`},"_source":false,"aggs":{"a":{"terms":{"field":"number","size":3}}}}`)
+		requireField(t, response, "[hits.total.value,hits.hits.#._id,aggregations.a.buckets.#.key,aggregations.a.sum_other_doc_count]", `[2,["large","small"],[7,299999,0],299997]`)
+	}
+}

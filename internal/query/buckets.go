@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,51 +12,10 @@ import (
 	"syncset/internal/query/plan"
 )
 
-var errTooManyBuckets = fmt.Errorf("the aggregations have more than %d buckets or %d bytes of keys; narrow the query, or use a longer interval",
-	MaxBucketCount, maxBucketKeysSize)
-
-// bucketCounts has the count of each key of each aggregation.
-type bucketCounts struct {
-	counts                []map[string]*uint64
-	bucketCount, keysSize int
-}
-
-func newBucketCounts(aggregationCount int) bucketCounts {
-	b := bucketCounts{counts: make([]map[string]*uint64, aggregationCount)}
-	for i := range b.counts {
-		b.counts[i] = map[string]*uint64{}
-	}
-	return b
-}
-
-func (b *bucketCounts) addCount(aggregationIndex int, key []byte, count uint64) error {
-	if existing := b.counts[aggregationIndex][string(key)]; existing != nil {
-		*existing += count
-		return nil
-	}
-	b.bucketCount, b.keysSize = b.bucketCount+1, b.keysSize+len(key)
-	if b.bucketCount > MaxBucketCount || b.keysSize > maxBucketKeysSize {
-		return errTooManyBuckets
-	}
-	b.counts[aggregationIndex][string(key)] = new(count)
-	return nil
-}
-
-func (b *bucketCounts) encodeBuckets() (aggregations []*plan.Buckets) {
-	for _, counts := range b.counts {
-		buckets := &plan.Buckets{}
-		for _, key := range slices.Sorted(maps.Keys(counts)) {
-			buckets.Keys, buckets.Counts = append(buckets.Keys, []byte(key)), append(buckets.Counts, *counts[key])
-		}
-		aggregations = append(aggregations, buckets)
-	}
-	return aggregations
-}
-
 // fillHistogram adds the empty buckets between the first and the last key, and up to the extended bounds.
 func (b *bucketCounts) fillHistogram(aggregationIndex int, histogram *aggregation) error {
 	var keys []int64
-	for key := range b.counts[aggregationIndex] {
+	for key := range b.ranges[aggregationIndex].buckets {
 		keys = append(keys, fields.DecodeInteger([]byte(key)))
 	}
 	slices.Sort(keys)
@@ -79,35 +37,61 @@ func (b *bucketCounts) fillHistogram(aggregationIndex int, histogram *aggregatio
 	return nil
 }
 
+type countedKey struct {
+	key   string
+	count uint64
+}
+
+// aggregationResult has the buckets to return, in their order, and the sum of the counts of the others.
+type aggregationResult struct {
+	buckets    []countedKey
+	otherCount uint64
+}
+
+// addBuckets takes the complete counts of further keys.
+func (a *aggregation) addBuckets(result *aggregationResult, buckets map[string]*bucket) {
+	compareBuckets := func(left, right countedKey) int {
+		if order := cmp.Compare(left.count, right.count); a.isOrderedByCount && order != 0 {
+			return applyDirection(order, a.isCountDescending)
+		}
+		return applyDirection(strings.Compare(left.key, right.key), a.isKeyDescending)
+	}
+	truncateBuckets := func() {
+		if slices.SortFunc(result.buckets, compareBuckets); a.rounding != nil || len(result.buckets) <= a.size {
+			return
+		}
+		for _, other := range result.buckets[a.size:] {
+			result.otherCount += other.count
+		}
+		result.buckets = slices.Delete(result.buckets, a.size, len(result.buckets))
+	}
+	for key, counted := range buckets {
+		if counted.count >= uint64(a.minCount) {
+			result.buckets = append(result.buckets, countedKey{key, counted.count})
+		}
+		if a.rounding == nil && len(result.buckets)/2 > a.size {
+			truncateBuckets()
+		}
+	}
+	truncateBuckets()
+}
+
 // appendResult appends the aggregation's member of a response. With hasTypedKeys, its name starts with its type.
-func (a *aggregation) appendResult(output []byte, counts map[string]*uint64, hasTypedKeys bool) []byte {
+func (a *aggregation) appendResult(output []byte, result *aggregationResult, hasTypedKeys bool) []byte {
 	name := a.name
 	if hasTypedKeys {
 		name = a.getTypeName() + "#" + name
 	}
-	output = append(appendQuoted(output, name), ":{"...)
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(counts)), func(key string) bool { return *counts[key] < uint64(a.minCount) })
-	slices.SortFunc(keys, func(left, right string) int {
-		if order := cmp.Compare(*counts[left], *counts[right]); a.isOrderedByCount && order != 0 {
-			return applyDirection(order, a.isCountDescending)
-		}
-		return applyDirection(strings.Compare(left, right), a.isKeyDescending)
-	})
-	if a.rounding == nil {
-		var otherCount uint64
-		for _, key := range keys[min(a.size, len(keys)):] {
-			otherCount += *counts[key]
-		}
-		output = fmt.Appendf(output, `"doc_count_error_upper_bound":0,"sum_other_doc_count":%d,`, otherCount)
-		keys = keys[:min(a.size, len(keys))]
+	if output = append(appendQuoted(output, name), ":{"...); a.rounding == nil {
+		output = fmt.Appendf(output, `"doc_count_error_upper_bound":0,"sum_other_doc_count":%d,`, result.otherCount)
 	}
 	output = append(output, `"buckets":[`...)
-	for i, key := range keys {
+	for i, returned := range result.buckets {
 		if i > 0 {
 			output = append(output, ',')
 		}
-		output = append(a.appendKey(append(output, '{'), []byte(key)), `,"doc_count":`...)
-		output = append(strconv.AppendUint(output, *counts[key], 10), '}')
+		output = append(a.appendKey(append(output, '{'), []byte(returned.key)), `,"doc_count":`...)
+		output = append(strconv.AppendUint(output, returned.count, 10), '}')
 	}
 	return append(output, "]}"...)
 }

@@ -15,6 +15,10 @@ import (
 // MaxWork bounds the evaluation of one read. Its unit is the time to scan one byte of JSON.
 const MaxWork = 512 << 20
 
+// maxExemptWork bounds the work of the most expensive document of a read, which does not count toward MaxWork. So
+// no single document makes the searches that read it fail.
+const maxExemptWork = 8 * MaxWork
+
 // documentWork is that of visiting a document or a tombstone, apart from its bytes.
 const documentWork = 512
 
@@ -24,23 +28,31 @@ var errTooMuchWork = errors.New("the query exceeds the work limit of one routing
 type Collector struct {
 	// OmittedShardNumbers becomes part of the result.
 	OmittedShardNumbers []uint32
+	// CopyIndex becomes part of the next hits.
+	CopyIndex int
 
 	evaluator  *evaluator
 	top        topHits
 	buckets    bucketCounts
 	totalCount uint64
 	sortKey    []byte
+	// exemptWork is that of the most expensive document so far, up to exemptWorkLimit.
+	exemptWork, exemptWorkLimit int
 	// copyDocument makes a candidate independent of the caller's buffers.
 	copyDocument func(*protocol.Document) protocol.Document
 	// workError replaces fields.ErrWorkExhausted in the result.
 	err, workError error
 }
 
-// NewCollector returns a Collector for the best hitCount hits, which stops after maxWork. copyDocument may drop a source.
+// NewCollector returns a Collector for the best hitCount hits, which stops after maxWork. Only with MaxWork, it
+// exempts one document from that. copyDocument may drop a source.
 func NewCollector(encodedPlan []byte, hitCount, maxWork int, copyDocument func(*protocol.Document) protocol.Document) *Collector {
 	c := &Collector{top: topHits{limit: hitCount}, copyDocument: copyDocument, workError: errTooMuchWork}
+	if maxWork == MaxWork {
+		c.exemptWorkLimit = maxExemptWork
+	}
 	if c.evaluator, c.err = newEvaluator(encodedPlan, maxWork); c.err == nil {
-		c.buckets = newBucketCounts(len(c.evaluator.plan.Aggregations))
+		c.buckets = newBucketCounts(c.evaluator.plan.Aggregations)
 	}
 	return c
 }
@@ -50,10 +62,15 @@ func (c *Collector) AddDocument(document *protocol.Document) bool {
 	if c.err != nil {
 		return false
 	}
-	if c.evaluator.RemainingWork -= documentWork + len(document.Source); document.IsLive && c.evaluator.RemainingWork >= 0 {
+	e := c.evaluator
+	e.RemainingWork += c.exemptWorkLimit - c.exemptWork
+	initialWork := e.RemainingWork
+	if e.RemainingWork -= documentWork + len(document.Source); document.IsLive && e.RemainingWork >= 0 {
 		c.err = c.evaluateDocument(document)
 	}
-	if c.evaluator.RemainingWork < 0 {
+	c.exemptWork = min(max(c.exemptWork, initialWork-e.RemainingWork), c.exemptWorkLimit)
+	isExhausted := e.RemainingWork < 0
+	if e.RemainingWork -= c.exemptWorkLimit - c.exemptWork; isExhausted || e.RemainingWork < 0 {
 		c.err = fields.ErrWorkExhausted
 	}
 	return c.err == nil
@@ -61,19 +78,31 @@ func (c *Collector) AddDocument(document *protocol.Document) bool {
 
 func (c *Collector) evaluateDocument(document *protocol.Document) error {
 	e := c.evaluator
-	if err := e.Extract(document); err != nil || !e.matchesFilter(e.plan.Filter) {
-		return err
+	err := e.Extract(document)
+	isSummarized := errors.Is(err, fields.ErrTooManyValues)
+	if isSummarized {
+		err = e.summarizeValues(document)
 	}
-	return c.addMatch(document)
+	if err != nil || !e.matchesFilter(e.plan.Filter) {
+		return err
+	} else if e.RemainingWork < 0 {
+		return fields.ErrWorkExhausted
+	}
+	return c.addMatch(document, isSummarized)
 }
 
-// addMatch requires that the evaluator has the values of document.
-func (c *Collector) addMatch(document *protocol.Document) error {
+// addMatch requires that the evaluator has the values of document, or their summary.
+func (c *Collector) addMatch(document *protocol.Document, isSummarized bool) (err error) {
 	c.totalCount++
-	if err := c.evaluator.countBuckets(&c.buckets); err != nil || !c.isCandidate(document) {
+	if c.buckets.documentNumber++; isSummarized {
+		err = c.evaluator.countAllValues(document, &c.buckets)
+	} else {
+		err = c.evaluator.countBuckets(&c.buckets)
+	}
+	if err != nil || !c.isCandidate(document) {
 		return err
 	}
-	return c.top.addHit(Hit{SortKey: bytes.Clone(c.sortKey), Document: c.copyDocument(document)})
+	return c.top.addHit(Hit{SortKey: bytes.Clone(c.sortKey), Document: c.copyDocument(document), CopyIndex: c.CopyIndex})
 }
 
 // isCandidate sets sortKey from the evaluator's values, and reports whether that is among the best so far.
@@ -84,8 +113,13 @@ func (c *Collector) isCandidate(document *protocol.Document) bool {
 	}
 	c.sortKey = fields.AppendComponent(e.appendSortValues(c.sortKey[:0]), document.Key.GetID(), false)
 	c.sortKey = fields.AppendComponent(c.sortKey, document.Key.GetRouting(), false)
-	isAfterCursor := bytes.Compare(c.sortKey, e.plan.AfterKey) > 0 || bytes.HasPrefix(e.plan.AfterKey, c.sortKey)
-	return isAfterCursor && c.top.isCandidate(c.sortKey)
+	return c.IsAfterCursor(c.sortKey) && c.top.isCandidate(c.sortKey)
+}
+
+// IsAfterCursor reports whether the plan's after_key allows a hit with sortKey.
+func (c *Collector) IsAfterCursor(sortKey []byte) bool {
+	afterKey := c.evaluator.plan.AfterKey
+	return bytes.Compare(sortKey, afterKey) > 0 || bytes.HasPrefix(afterKey, sortKey)
 }
 
 // IsWorkExhausted reports whether the query has failed because of maxWork.

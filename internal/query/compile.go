@@ -22,7 +22,8 @@ const (
 	MaxTermCount        = 10_000
 	MaxSortClauseCount  = 8
 	MaxAggregationCount = 8
-	// MaxBucketCount and maxBucketKeysSize bound the distinct values that all aggregations count, and the buckets that they return.
+	// MaxBucketCount and maxBucketKeysSize bound the buckets that all aggregations return. The former also bounds the
+	// documents of one read that have a value which no earlier one had.
 	MaxBucketCount    = 65_535
 	maxBucketKeysSize = 4 << 20
 	// maxSortKeysSize bounds the encoded sort values of all hits.

@@ -29,6 +29,9 @@ type evaluator struct {
 	planFields []fields.Field
 	// roundings has nil for a terms aggregation.
 	roundings []*dates.Rounding
+	// summaries is nil before the first document with too many values.
+	summaries  []valueSummary
+	roundedKey [fields.NumberSize]byte
 }
 
 var planDecoder = proto.UnmarshalOptions{RecursionLimit: 2 * MaxClauseDepth}
@@ -125,7 +128,7 @@ func (e *evaluator) appendSortValues(key []byte) []byte {
 		} else if len(values) > 0 {
 			value = values[0]
 		}
-		key = appendSortComponent(key, clause, value)
+		key = appendSortComponent(key, clause, fields.TruncateValue(value))
 	}
 	e.RemainingWork -= len(key)
 	return key
@@ -138,19 +141,23 @@ func (e *evaluator) countBuckets(buckets *bucketCounts) error {
 		if len(values) == 0 && aggregation.MissingValue != nil {
 			values = [][]byte{aggregation.MissingValue}
 		}
-		e.RemainingWork -= bucketWork * len(values)
-		var previousKey []byte
-		for _, key := range values {
-			if e.roundings[i] != nil {
-				if key = fields.AppendInteger(nil, e.roundings[i].RoundDate(fields.DecodeInteger(key))); bytes.Equal(key, previousKey) {
-					continue
-				}
-				previousKey = key
-			}
-			if err := buckets.addCount(i, key, 1); err != nil {
+		for _, value := range values {
+			if err := e.countValue(buckets, i, value); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (e *evaluator) countValue(buckets *bucketCounts, aggregationIndex int, value []byte) error {
+	key := fields.TruncateValue(value)
+	if rounding := e.roundings[aggregationIndex]; rounding != nil {
+		key = fields.AppendInteger(e.roundedKey[:0], rounding.RoundDate(fields.DecodeInteger(value)))
+	}
+	if e.RemainingWork -= comparisonWork; !buckets.ranges[aggregationIndex].containsKey(key) {
+		return nil
+	}
+	e.RemainingWork -= bucketWork - comparisonWork
+	return buckets.countDocument(aggregationIndex, key)
 }

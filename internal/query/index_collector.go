@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -259,15 +258,11 @@ func (c *IndexCollector) addPosting(key, value []byte) error {
 	if isCurrent, err := c.source.IsCurrent(&document); err != nil || !isCurrent {
 		return err
 	} else if isCovered {
-		c.err = c.addMatch(&document)
+		c.err = c.addMatch(&document, false)
 		return nil
 	}
 	c.evaluator.RemainingWork -= loadWork
-	return c.source.UseDocument(document.Key, func(loaded *protocol.Document) {
-		if !c.AddDocument(loaded) && errors.Is(c.err, fields.ErrTooManyValues) {
-			c.err = fmt.Errorf("%w: id [%s], routing [%s]", c.err, loaded.Key.GetID(), loaded.Key.GetRouting())
-		}
-	})
+	return c.source.UseDocument(document.Key, func(loaded *protocol.Document) { c.AddDocument(loaded) })
 }
 
 // setValues gives the evaluator the values of a covering posting.

@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,9 +18,9 @@ import (
 )
 
 type searchResult struct {
-	keys, sortValues []string
-	totalCount       int
-	aggregations     gjson.Result
+	keys, sortValues      []string
+	totalCount, passCount int
+	aggregations          gjson.Result
 }
 
 func compileSearch(mappings, body string) (compiled *query.Query, encodedPlan []byte, err error) {
@@ -49,16 +48,25 @@ func executeSearch(mappings, body string, documents []referenceDocument, pageSiz
 	if err != nil {
 		return result, err
 	}
-	collectors, merger := map[[2]string]*query.Collector{}, compiled.NewMerger(pageSize+1)
-	for _, document := range documents {
-		shard := [2]string{document.index, document.routing}
-		if collectors[shard] == nil {
-			collectors[shard] = query.NewCollector(encodedPlan, pageSize+2, query.MaxWork, copyDocument)
+	merger := compiled.NewMerger(pageSize + 1)
+	for isComplete := false; !isComplete; result.passCount++ {
+		collectors := map[[2]string]*query.Collector{}
+		for _, document := range documents {
+			shard := [2]string{document.index, document.routing}
+			if collectors[shard] == nil {
+				collectors[shard] = query.NewCollector(encodedPlan, pageSize+2, query.MaxWork, copyDocument)
+			}
+			collectors[shard].AddDocument(newDocument(document.routing, document.id, document.source))
 		}
-		collectors[shard].AddDocument(newDocument(document.routing, document.id, document.source))
-	}
-	for shard, collector := range collectors {
-		if err := merger.AddResult(&protocol.Index{Name: shard[0]}, new(collector.BuildResult())); err != nil {
+		for shard, collector := range collectors {
+			if err := merger.AddResult(&protocol.Index{Name: shard[0]}, new(collector.BuildResult())); err != nil {
+				return result, err
+			}
+		}
+		if isComplete, err = merger.FinishPass(); err == nil {
+			encodedPlan, err = merger.AdvancePlan(encodedPlan)
+		}
+		if err != nil {
 			return result, err
 		}
 	}
@@ -67,9 +75,8 @@ func executeSearch(mappings, body string, documents []referenceDocument, pageSiz
 		result.keys = append(result.keys, hit.Index.Name+"/"+hit.Document.Key.GetRouting()+"/"+hit.Document.Key.GetID())
 		result.sortValues = append(result.sortValues, string(compiled.AppendSortValues(nil, hits, i)))
 	}
-	aggregations, err := merger.AppendAggregations(nil, false)
-	result.totalCount, result.aggregations = int(merger.TotalCount), gjson.ParseBytes(aggregations)
-	return result, errors.Join(hitsError, err)
+	result.totalCount, result.aggregations = int(merger.TotalCount), gjson.ParseBytes(merger.AppendAggregations(nil, false))
+	return result, hitsError
 }
 
 func joinElements(count int, formatElement func(int) string) string {
@@ -93,12 +100,9 @@ func TestLimitsAreRefused(t *testing.T) {
 		{`{"query":{"terms":{"count":[` + joinElements(query.MaxTermCount+1, formatNumber) + `]}}}`, `{}`, "10000 scalar values"},
 		{`{"sort":[` + repeatText(query.MaxSortClauseCount+1, `"count"`) + `]}`, `{}`, "8 clauses"},
 		{`{"aggs":{` + joinElements(query.MaxAggregationCount+1, func(i int) string { return fmt.Sprintf(`"%d":%s`, i, terms) }) + `}}`, `{}`, "8 aggregations"},
-		{`{"aggs":{"a":` + terms + `}}`, manyValues, "65535 buckets"},
+		{`{"aggs":{"a":{"terms":{"field":"count","size":65535}}}}`, manyValues, ""},
+		{`{"aggs":{"a":{"terms":{"field":"count","size":65536}}}}`, manyValues, "65535 buckets"},
 		{`{"aggs":{"a":{"date_histogram":{"field":"stop.time","fixed_interval":"1ms"}}}}`, `{"stop.time":[-9223372036854775808,9223372036854775807]}`, "65535 buckets"},
-		{`{"query":` + term + `}`, `{"count":[` + repeatText(protocol.MaxSourceSize/2-10, "1") + `]}`, ""},
-		{`{"query":{"bool":{"should":[` + repeatText(1000, term) + `]}}}`, manyValues, "work limit"},
-		{`{"sort":["stop.time"]}`, `{"stop.time":[` + joinElements(20_000, func(i int) string { return fmt.Sprintf(`"2026-01-07T14:15Mars/X%d"`, i) }) + `]}`, "work limit"},
-		{`{"sort":["tag.raw"]}`, `{"tag":"` + strings.Repeat("x", 40_000) + `"}`, ""},
 	} {
 		_, err := executeSearch(referenceMappings, test.body, []referenceDocument{{index: "x", routing: "P1", id: "1", source: test.source}}, 10)
 		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
@@ -107,20 +111,28 @@ func TestLimitsAreRefused(t *testing.T) {
 	}
 }
 
-func TestMemoryOfSortValuesAndFieldValuesIsBounded(t *testing.T) {
-	documents := make([]referenceDocument, 300)
+func repeatDocument(count int, formatSource func(int) string) []referenceDocument {
+	documents := make([]referenceDocument, count)
 	for i := range documents {
-		documents[i] = referenceDocument{index: "x", routing: "P1", id: fmt.Sprint(i), source: `{"tag":"` + strings.Repeat("x", fields.MaxKeywordSize) + `"}`}
+		documents[i] = referenceDocument{index: "x", routing: "P1", id: fmt.Sprint(i), source: formatSource(i)}
 	}
-	if _, err := executeSearch(referenceMappings, `{"sort":["tag.raw"]}`, documents, len(documents)); !strings.Contains(fmt.Sprint(err), "sort values") {
-		t.Errorf("err=%v, expected a refusal of the sort values", err)
-	}
-	const fieldCount = 8
-	mappings := `{"properties":{"tag":{"type":"text","fields":{` + joinElements(fieldCount, func(i int) string { return fmt.Sprintf(`"%d":{"type":"keyword"}`, i) }) + `}}}}`
-	documents[0].source = `{"tag":[` + joinElements(500, func(int) string { return `"` + strings.Repeat("x", 30_000) + `"` }) + `]}`
-	body := `{"sort":[` + joinElements(fieldCount, func(i int) string { return fmt.Sprintf(`"tag.%d"`, i) }) + `]}`
-	if _, err := executeSearch(mappings, body, documents[:1], 1); !strings.Contains(fmt.Sprint(err), "query fewer fields") {
-		t.Errorf("err=%v, expected a refusal of the document's values", err)
+	return documents
+}
+
+func TestLimitsOfManyDocumentsAreRefused(t *testing.T) {
+	longKeyword, manyValues := `{"tag":"`+strings.Repeat("x", fields.MaxKeywordSize)+`"}`, `{"count":[`+joinElements(fields.MaxValueCount, func(i int) string { return fmt.Sprint(i) })+`]}`
+	manyClauses := `{"query":{"bool":{"should":[` + joinElements(1000, func(int) string { return `{"term":{"count":-1}}` }) + `]}}}`
+	for _, test := range []struct {
+		body, expectedError string
+		documents           []referenceDocument
+	}{
+		{`{"sort":["tag.raw"]}`, "sort values", repeatDocument(300, func(int) string { return longKeyword })},
+		{manyClauses, "work limit", repeatDocument(6, func(int) string { return manyValues })},
+		{`{"aggs":{"a":{"terms":{"field":"count"}}}}`, "65535 buckets", repeatDocument(query.MaxBucketCount+1, func(i int) string { return fmt.Sprintf(`{"count":%d}`, i) })},
+	} {
+		if _, err := executeSearch(referenceMappings, test.body, test.documents, 300); !strings.Contains(fmt.Sprint(err), test.expectedError) {
+			t.Errorf("%.80s: err=%v, expected %q", test.body, err, test.expectedError)
+		}
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"syncset/internal/query/fields"
 )
 
 // The reference evaluator works on Go values, and shares no code with the package.
@@ -68,9 +70,12 @@ func drawDocument(t *rapid.T) referenceDocument {
 	weight, time := stored["stop.weight"], stored["stop.time"]
 	source := rapid.SampledFrom([]map[string]any{
 		{"stop": map[string]any{"weight": weight, "time": time}},
-		{"stop.weight": weight, "stop": []any{7, map[string]any{"time": time, "count": 1}}, "sto": map[string]any{"time": 1}},
+		{"stop.weight": weight, "stop": []any{7, map[string]any{"time": time, "count": 1}}, "sto": map[string]any{"time": 1, `"}\`: `]\"`}},
 	}).Draw(t, "nesting")
 	source["tag"], source["count"] = stored["tag.raw"], []any{stored["count"], "many"}
+	if len(document.values["count"]) > 0 && rapid.IntRange(0, 5).Draw(t, "padding") == 0 { // The evaluator then summarizes all fields.
+		source["count"] = []any{source["count"], slices.Repeat(document.values["count"][:1], fields.MaxValueCount)}
+	}
 	document.source = formatJSON(source)
 	return document
 }

@@ -14,6 +14,8 @@ var errSortKeysTooLarge = fmt.Errorf("the sort values and ids of all hits exceed
 type Hit struct {
 	SortKey  []byte
 	Document protocol.Document
+	// CopyIndex is set by Collector.
+	CopyIndex int
 	// Index is set by Merger.
 	Index *protocol.Index
 }

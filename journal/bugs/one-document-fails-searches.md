@@ -1,11 +1,12 @@
-# One document fails every search that reads it (open)
+# One document failed every search that read it, or was silently omitted
 
-**Found by** [a model-run test](../tests/secondary-indexes.md). Those searches get a 400, and none returns a wrong result.
+**Found by** [a model-run test](../tests/secondary-indexes.md).
 
-**Trigger.** A queried field has about 16,000 dates in an unknown time zone, or megabytes inside almost 100 nested arrays. Or the field of a `terms` aggregation has over 65,535 distinct values in one document.
+**Trigger.** A queried field had about 16,000 dates in an unknown time zone, or megabytes inside almost 100 nested arrays, or the field of a `terms` aggregation had over 65,535 distinct values in one document. Those searches got a 400.
+A field with over 100,000 values, or a keyword above 32,766 bytes, counted as missing, so a search omitted a matching document.
 
-**Cause.** Writes are not validated against the mappings, and the limits on work and buckets belong to the whole search. Each unknown zone is charged as 32 KiB of JSON, and each level of nesting scans its content again.
+**Cause.** The evaluator kept all values of a document in memory, and charged its work and its buckets to the limits of the whole search.
 
-**No fix was attempted.** A work limit per field could make the first two malformed, as over 100,000 values already are. Postings and queries would have to agree on it. The third is the documented bucket limit, which also counts terms beyond `size`.
+**Fix.** [Values are streamed](../large-documents-in-searches.md), the most expensive document is exempt from the work limit, and a `terms` aggregation counts its keys in several passes.
 
-**Test.** `tests/knownbugs/testdata/gaps/one-document-fails-searches/repro.py` is expected to fail. It got a 400 in all three cases, with 20,000 dates, 8 MB in 98 arrays, and 70,000 values. With `--control`, a hundredth of each, it got none.
+**Tests.** `TestOneLargeDocumentIsAnsweredFor`, `TestMemoryDoesNotGrowWithADocumentsValues`, `TestTermsOfLargeArraysAreExact` and `TestOversizedFieldsAreSearchedLikeOthers` fail without the fix. They replace the script.

@@ -44,7 +44,9 @@ In a model of three nodes, 11 of a possible 150 searches succeed in the order of
 In the first run, searches got the 503 of a build for about 30 s, while the entries kept changing and other tests had the same cores. The two later runs watched for that, and had no gap above 8 s.
 Full disks, network partitions of real processes and grants were not tried again.
 
-## What remains
+## What remained
+
+All but the first have been [fixed since](../large-documents-in-searches.md), and [grants have been tried](search-grants.md).
 
 - A document with more than about 500 values in an entry's first field saturates its filter. Six with 90,000 made a lookup by that entry take 0.3 s, and enough of them reach the work limit.
 - One document can still [use up the work limit](../bugs/one-document-fails-searches.md) of a search that reads it, with about 16,000 dates in an unknown time zone, or with megabytes inside almost 100 nested arrays.

@@ -26,6 +26,8 @@ const (
 	maxSentPlansSize = 32 << 20
 )
 
+type queryPlans map[*protocol.Index]*protocol.QueryPlan
+
 // fieldQuery is the state of a search that needs package query: any but a conjunction of routing values and ids, in id order.
 type fieldQuery struct {
 	request query.Request
@@ -36,11 +38,12 @@ type fieldQuery struct {
 	hasUnevenMatches bool
 	// afterKey is the sort key of the last hit of a scroll.
 	afterKey          []byte
+	scrollNumber      uint64
 	hasRefreshedState bool
 
 	// compiled is the query for one of the indices, or nil if there is none. plans has the plan of each.
 	compiled *query.Query
-	plans    map[*protocol.Index]*protocol.QueryPlan
+	plans    queryPlans
 
 	// hits has one element for each of searchResult.hits.
 	hits         []query.Hit
@@ -103,7 +106,7 @@ func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices
 	} else if len(indices)*routingCount > maxQueryReadCount {
 		return rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads for a search by fields", routingCount, len(indices), maxQueryReadCount)
 	}
-	q.compiled, q.plans = nil, map[*protocol.Index]*protocol.QueryPlan{}
+	q.compiled, q.plans = nil, queryPlans{}
 	plansByMappings, sentSize := map[[2]string]*protocol.QueryPlan{}, 0
 	for _, index := range indices {
 		mappings := [2]string{jsonvalue.View(index.Settings.Mappings).Raw, index.Settings.OtherSettings[catalog.SettingIndexedFields]}
@@ -138,7 +141,7 @@ func (q *fieldQuery) compilePlan(index *protocol.Index) (encoded []byte, err err
 	} else if err := compiled.CheckIndexes(index.Name, catalog.GetIndexedFields(index)); err != nil {
 		return nil, convertQueryError(err)
 	} else {
-		compiled.Plan.SufficientCount = q.sufficientCount
+		compiled.Plan.SufficientCount, compiled.Plan.ScrollNumber = q.sufficientCount, q.scrollNumber
 	}
 	if q.afterKey != nil {
 		compiled.Plan.AfterKey = q.afterKey

@@ -42,24 +42,56 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 		template: protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
 	}
 	result.shardCount = countShards(reads)
-	maxReadCount, allReads := maxQueryRoundReadCount, reads
-	var release func()
+	release := func() {}
 	if r.isIndexed {
 		if release, err = h.indexedSearches.admitSearch(call.GetDeadline()); err != nil {
 			return result, err
 		}
 		defer release()
-		r.groups, maxReadCount = h.newShardGroups(s.fieldQuery, len(reads)), maxIndexedRoundReadCount
-		reads = r.groups.groupReads(slices.Clone(reads))
 	}
-	for roundSize := min(maxReadCount, maxRoundHitCount/max(1, shardHitCount)); len(reads) > 0; checksCatalog = false {
-		requests := r.buildRequests(reads[:min(roundSize, len(reads))])
-		if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), checksCatalog); err != nil {
+	for plans, isComplete := r.plans, false; !isComplete; checksCatalog = false {
+		if err := h.executePass(call, &r, plans, slices.Clone(reads), checksCatalog); err != nil {
 			return result, err
+		} else if isComplete, err = r.merger.FinishPass(); err != nil {
+			return result, convertQueryError(err)
+		} else if !isComplete {
+			if plans, err = r.startNextPass(plans); err != nil {
+				return result, err
+			}
+		}
+	}
+	if r.groups.isTotalIncomplete(r.merger.TotalCount) {
+		release()
+		r.budget.shrinkTo(0)
+		r.hasUnevenMatches = true
+		return h.executeQueryRounds(call, s, reads, false, needsSource)
+	}
+	result.totalCount, result.hits = r.merger.TotalCount, make([]hit, len(r.hits))
+	for i := range r.hits {
+		result.hits[i] = hit{index: r.hits[i].Index, document: &r.hits[i].Document}
+	}
+	r.aggregations = r.merger.AppendAggregations(nil, call.GetBool("typed_keys", false))
+	if getSourceSize(result.hits[:min(s.from+s.size, len(result.hits))]) > maxResultSize {
+		return result, errResultTooLarge
+	}
+	return result, call.ReserveMemory(2 * (r.merger.GetSize() + len(r.aggregations)))
+}
+
+// executePass adds the results of all reads to the merger. It modifies reads.
+func (h *handlers) executePass(call *rest.Call, r *queryRounds, plans queryPlans, reads []shardRead, checksCatalog bool) error {
+	maxReadCount := maxQueryRoundReadCount
+	if r.isIndexed {
+		r.groups, maxReadCount = h.newShardGroups(r.fieldQuery, len(reads)), maxIndexedRoundReadCount
+		reads = r.groups.groupReads(reads)
+	}
+	for roundSize := min(maxReadCount, maxRoundHitCount/max(1, int(r.template.Limit))); len(reads) > 0; checksCatalog = false {
+		requests := r.buildRequests(plans, reads[:min(roundSize, len(reads))])
+		if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), checksCatalog); err != nil {
+			return err
 		}
 		refused, err := r.mergeResults(requests, reads)
 		if err != nil {
-			return result, err
+			return err
 		}
 		reads = reads[len(requests)-len(refused):]
 		if copy(reads, refused); len(refused) > 0 {
@@ -70,30 +102,33 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 			r.releaseResults()
 		}
 	}
-	if r.groups.isTotalIncomplete(r.merger.TotalCount) {
-		release()
-		r.budget.shrinkTo(0)
-		r.hasUnevenMatches = true
-		return h.executeQueryRounds(call, s, allReads, false, needsSource)
+	return nil
+}
+
+// startNextPass returns the plans that count the remaining keys of the aggregations.
+func (r *queryRounds) startNextPass(previous queryPlans) (queryPlans, error) {
+	r.releaseResults()
+	r.template.Limit = 0
+	next, advanced := queryPlans{}, map[*protocol.QueryPlan]*protocol.QueryPlan{}
+	for index, shared := range previous {
+		if advanced[shared] == nil {
+			encoded, err := r.merger.AdvancePlan(shared.Encoded)
+			if err != nil {
+				return nil, err
+			}
+			advanced[shared] = &protocol.QueryPlan{Encoded: encoded}
+		}
+		next[index] = advanced[shared]
 	}
-	result.totalCount, result.hits = r.merger.TotalCount, make([]hit, len(r.hits))
-	for i := range r.hits {
-		result.hits[i] = hit{index: r.hits[i].Index, document: &r.hits[i].Document}
-	}
-	if r.aggregations, err = r.merger.AppendAggregations(nil, call.GetBool("typed_keys", false)); err != nil {
-		return result, convertQueryError(err)
-	} else if getSourceSize(result.hits[:min(s.from+s.size, len(result.hits))]) > maxResultSize {
-		return result, errResultTooLarge
-	}
-	return result, call.ReserveMemory(2 * (r.merger.GetSize() + len(r.aggregations)))
+	return next, nil
 }
 
 // buildRequests covers a non-empty prefix of reads.
-func (r *queryRounds) buildRequests(reads []shardRead) (requests []protocol.Request) {
+func (r *queryRounds) buildRequests(plans queryPlans, reads []shardRead) (requests []protocol.Request) {
 	r.budget.err = nil
 	for size := 0; len(requests) < len(reads) && size < maxRoundRequestSize; {
 		planned, read := reads[len(requests)], r.template
-		read.Routing, read.Query = planned.routing, r.groups.extendPlan(r.plans[planned.index], planned.shard)
+		read.Routing, read.Query = planned.routing, r.groups.extendPlan(plans[planned.index], planned.shard)
 		requests, size = append(requests, protocol.Request{Shard: planned.shard, Read: &read, ResultBudget: &r.budget}), size+read.GetSize()
 	}
 	return requests

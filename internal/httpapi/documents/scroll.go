@@ -7,8 +7,10 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -45,6 +47,8 @@ type scroll struct {
 	// AfterKey replaces After in a search by fields, whose date math takes Now as the current time on every page.
 	AfterKey []byte `json:"k,omitempty"`
 	Now      int64  `json:"n,omitempty"`
+	// Number is the scroll_number of that search's plans.
+	Number uint64 `json:"r,omitempty"`
 	// HitSize is the mean size in bytes of the sources in the previous page of such a scroll.
 	HitSize uint32 `json:"h,omitempty"`
 	// SurplusCount is the number of hits that the pages in key order have had beyond their size.
@@ -88,7 +92,7 @@ func (h *handlers) startScroll(call *rest.Call, s *search, lifetime string) erro
 		Parameters: slices.DeleteFunc(slices.Clone(call.GetParameters()), func(field rest.Field) bool { return slices.Contains(perRequestParameters, field.Name) }),
 	}
 	if s.fieldQuery != nil {
-		state.Now = s.fieldQuery.request.Now
+		state.Now, state.Number = s.fieldQuery.request.Now, rand.Uint64()
 	}
 	for _, index := range result.indices {
 		if index.Deletion == nil {
@@ -194,9 +198,12 @@ func (h *handlers) readScrollPage(call *rest.Call, s *search, state *scroll) ([]
 		return nil, err
 	case s.isInKeyOrder():
 		return h.readInKeyOrder(call, s, state, indices)
-	default:
-		return h.readInIDOrder(call, s, state)
+	case len(indices) == 0:
+		return nil, nil
 	}
+	// A later index, alias or grant must not add indices to the scroll.
+	call.RestoreRequest(strings.Join(slices.Collect(maps.Keys(state.IndexUUIDs)), ","), nil, call.Body)
+	return h.readInIDOrder(call, s, state)
 }
 
 func isElasticdump(call *rest.Call) bool {
@@ -226,6 +233,7 @@ func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hit
 	sorted.isSorted, sorted.size = true, max(1, min(s.size, newPageBudget(call).maxSize/max(1, int(state.HitSize))))
 	if s.fieldQuery != nil {
 		s.fieldQuery.afterKey, s.fieldQuery.request.Now, sorted.omitsTotal = state.AfterKey, state.Now, true
+		s.fieldQuery.scrollNumber = state.Number
 	} else if state.After != nil {
 		encoded, _ := json.Marshal(state.After)
 		if sorted.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {

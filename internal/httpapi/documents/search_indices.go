@@ -3,7 +3,6 @@ package documents
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -68,24 +67,8 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 			err = errIndicesChanged
 		}
 	}
-	if _, startsScroll := call.LookupParameter("scroll"); startsScroll && err == nil && s.aliasVersion != 0 {
-		replaceExpression(call, indices)
-	}
 	result.indices = indices
 	return result, err
-}
-
-// replaceExpression names the open ones of indices in the call, so that a change of an alias cannot move a scroll to other indices.
-func replaceExpression(call *rest.Call, indices []*protocol.Index) {
-	var names []string
-	for _, index := range indices {
-		if index.Deletion == nil {
-			names = append(names, index.Name)
-		}
-	}
-	if len(names) > 0 {
-		call.RestoreRequest(strings.Join(names, ","), nil, call.Body)
-	}
 }
 
 // authorizeExpansion refuses a search of all indices if a gateway's certificate has excluded one that the user may read.

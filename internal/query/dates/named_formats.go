@@ -72,7 +72,7 @@ func (f isoFormat) parseDate(text string, zone *time.Location, roundsUp bool) (i
 	}
 	if zoneName := strings.TrimLeft(timeText, timeCharacters); zoneName != "" {
 		timeText = strings.TrimSuffix(timeText, zoneName)
-		if zone, err = LoadZone(zoneName); err != nil {
+		if zone = findZone(zoneName); zone == nil {
 			return 0, false
 		}
 	}
@@ -87,13 +87,6 @@ func (f isoFormat) parseDate(text string, zone *time.Location, roundsUp bool) (i
 	timeOfDay, err := time.Parse(isoTimeLayouts[colonCount], timeText)
 	wallTime = wallTime.Add(timeOfDay.Sub(timeOfDay.Truncate(day)))
 	return completeWallTime(wallTime, zone, isoPrecisions[colonCount], roundsUp && !hasFraction), err == nil
-}
-
-// MayNameZone reports whether parsing text may search the time zone database, which is slow for an unknown name.
-func MayNameZone(text string) bool {
-	_, timeText, _ := strings.Cut(text, "T")
-	zoneName := strings.TrimLeft(timeText, timeCharacters)
-	return len(zoneName) > 1 && zoneName[0] != '+' && zoneName[0] != '-'
 }
 
 func (isoFormat) formatDate(instant time.Time) string {

@@ -2,48 +2,58 @@
 package dates
 
 import (
+	_ "embed"
 	"fmt"
-	"regexp"
 	"strings"
+	"sync"
 	"time"
 	_ "time/tzdata" // A node's machine may lack the time zone database.
-
-	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-const zoneCacheSize = 1024
+// zoneNames lists the zones of time/tzdata, which takes as long to reject an unknown name as 32 KiB of JSON take to scan.
+//
+//go:generate sh -c "unzip -Z1 $(go env GOROOT)/lib/time/zoneinfo.zip | LC_ALL=C sort > zone_names.txt"
+//go:embed zone_names.txt
+var zoneNames string
 
-var (
-	zoneNamePattern = regexp.MustCompile(`^[A-Z][\w+-]{1,30}(/[A-Z][\w+-]{1,30}){0,2}$`)
-	// lru.New fails only for a size below 1.
-	zoneCache, _  = lru.New[string, *time.Location](zoneCacheSize)
-	offsetLayouts = map[int]string{3: "-07", 5: "-0700", 6: "-07:00"}
-)
+var offsetLayouts = map[int]string{3: "-07", 5: "-0700", 6: "-07:00"}
+
+// getZoneLoaders returns a function for each name, which loads its zone once.
+var getZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
+	loaders := map[string]func() *time.Location{}
+	for name := range strings.FieldsSeq(zoneNames) {
+		loaders[name] = sync.OnceValue(func() *time.Location {
+			zone, _ := time.LoadLocation(name)
+			return zone
+		})
+	}
+	return loaders
+})
 
 // LoadZone returns the time zone with an IANA name or an offset such as +01:00. The empty name is UTC.
 func LoadZone(name string) (*time.Location, error) {
-	if name == "" || name == "Z" || name == "UTC" {
-		return time.UTC, nil
-	}
-	if zone, isCached := zoneCache.Get(name); isCached {
+	if zone := findZone(name); zone != nil {
 		return zone, nil
 	}
+	return nil, fmt.Errorf("time zone is [%.100s], expected an offset such as +01:00 or a name such as Europe/Oslo", name)
+}
+
+// findZone is LoadZone with nil for an invalid name.
+func findZone(name string) *time.Location {
+	if name == "" || name == "Z" || name == "UTC" {
+		return time.UTC
+	}
 	const maxOffsetSeconds = 18 * 3600
-	var zone *time.Location
 	offsetText := strings.TrimPrefix(strings.TrimPrefix(name, "UTC"), "GMT")
 	if layout := offsetLayouts[len(offsetText)]; layout != "" && strings.ContainsAny(offsetText[:1], "+-") {
-		parsed, err := time.Parse(layout, offsetText)
+		parsed, err := time.ParseInLocation(layout, offsetText, time.UTC)
 		if _, offset := parsed.Zone(); err == nil && max(offset, -offset) <= maxOffsetSeconds {
-			zone = time.FixedZone("", offset)
+			return time.FixedZone("", offset)
 		}
-	} else if name != "Local" && zoneNamePattern.MatchString(name) {
-		zone, _ = time.LoadLocation(strings.Clone(name))
+	} else if loadZone := getZoneLoaders()[name]; loadZone != nil {
+		return loadZone()
 	}
-	if zone == nil {
-		return nil, fmt.Errorf("time zone is [%.100s], expected an offset such as +01:00 or a name such as Europe/Oslo", name)
-	}
-	zoneCache.Add(strings.Clone(name), zone)
-	return zone, nil
+	return nil
 }
 
 func getOffset(instant time.Time) time.Duration {

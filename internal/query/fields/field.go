@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 	"unicode/utf16"
+	"unicode/utf8"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 
@@ -15,8 +18,21 @@ import (
 	"syncset/internal/query/plan"
 )
 
-// MaxKeywordSize is the longest keyword in bytes that OpenSearch accepts in a document. A longer one is malformed.
+// MaxKeywordSize is the longest keyword in bytes that OpenSearch accepts in a document. Sort values and the keys of
+// buckets are cut to it. Filters use the whole keyword.
 const MaxKeywordSize = 32_766
+
+// TruncateValue cuts a keyword to MaxKeywordSize, at the start of a character.
+func TruncateValue(value []byte) []byte {
+	if len(value) <= MaxKeywordSize {
+		return value
+	}
+	size := MaxKeywordSize
+	for size > 0 && !utf8.RuneStart(value[size]) {
+		size--
+	}
+	return value[:size]
+}
 
 // Field converts the JSON values of one field.
 type Field struct {
@@ -74,15 +90,20 @@ func Resolve(mappings *mapping.Mappings, name string) (Field, error) {
 	if err != nil {
 		return Field{}, fmt.Errorf("field [%s]: %w", name, err)
 	}
-	if value, status := field.appendValue([]byte{}, parameters["null_value"]); status == statusPresent {
-		definition.NullValue = value
+	if value, status := field.convertValue(nil, new(parameters["null_value"])); status == statusPresent {
+		definition.NullValue = append([]byte{}, value...)
 	}
 	return field, nil
 }
 
 // IsKeyword reports whether the field's values are text.
 func (f Field) IsKeyword() bool {
-	return f.Type == plan.FieldType_FIELD_TYPE_KEYWORD || f.Type == plan.FieldType_FIELD_TYPE_ID || f.Type == plan.FieldType_FIELD_TYPE_ROUTING
+	return f.Type == plan.FieldType_FIELD_TYPE_KEYWORD || f.IsInKey()
+}
+
+// IsInKey reports whether the field's value comes from the document's key instead of its source.
+func (f Field) IsInKey() bool {
+	return f.Type == plan.FieldType_FIELD_TYPE_ID || f.Type == plan.FieldType_FIELD_TYPE_ROUTING
 }
 
 // IsValidValue reports whether value is nil, or can be decoded as one of the field's.
@@ -98,8 +119,9 @@ const (
 	statusMalformed
 )
 
-// appendValue appends the value of anything but an array in a document, with OpenSearch's coercions.
-func (f Field) appendValue(output []byte, value gjson.Result) ([]byte, valueStatus) {
+// convertValue returns the value of anything but an array in a document, with OpenSearch's coercions. It appends a
+// number to output. A keyword is not copied, and must not be modified.
+func (f Field) convertValue(output []byte, value *gjson.Result) ([]byte, valueStatus) {
 	text := value.Raw
 	if value.Type == gjson.String {
 		text = value.Str
@@ -108,31 +130,36 @@ func (f Field) appendValue(output []byte, value gjson.Result) ([]byte, valueStat
 	case value.Type == gjson.JSON:
 		return output, statusMalformed
 	case value.Type == gjson.Null:
-		return f.appendNullValue(output)
+		return f.getNullValue()
 	case f.IsKeyword():
 		if f.IgnoreAbove != nil && len(text) > int(*f.IgnoreAbove) && countCodeUnits(text) > int(*f.IgnoreAbove) {
 			return output, statusAbsent
-		} else if len(text) > MaxKeywordSize {
-			return output, statusMalformed
+		} else if text == "" {
+			return []byte{}, statusPresent
 		}
-		return append(output, text...), statusPresent
+		return unsafe.Slice(unsafe.StringData(text), len(text)), statusPresent
 	case f.Type == plan.FieldType_FIELD_TYPE_BOOLEAN:
 		return f.appendText(output, cmp.Or(text, "false"))
 	case f.Format != nil:
 		return f.appendText(output, text)
-	case f.IsStrict && (value.Type == gjson.String || !f.IsFloat() && value.Num != math.Trunc(value.Num)):
+	case f.IsStrict && (value.Type == gjson.String || !f.IsFloat() && hasFraction(text)):
 		return output, statusMalformed
 	case text == "":
-		return f.appendNullValue(output)
+		return f.getNullValue()
 	}
 	return f.appendText(output, text)
 }
 
-func (f Field) appendNullValue(output []byte) ([]byte, valueStatus) {
+func hasFraction(text string) bool {
+	number, _ := strconv.ParseFloat(text, 64)
+	return number != math.Trunc(number)
+}
+
+func (f Field) getNullValue() ([]byte, valueStatus) {
 	if f.NullValue == nil {
-		return output, statusAbsent
+		return nil, statusAbsent
 	}
-	return append(output, f.NullValue...), statusPresent
+	return f.NullValue, statusPresent
 }
 
 // ParseValue returns the value that text has in a document. An integer field drops a fraction.

@@ -121,7 +121,9 @@ type Plan struct {
 	// Such a read may stop counting once it has this many matches. Without it, the total is exact.
 	SufficientCount *uint64 `protobuf:"varint,231,opt,name=sufficient_count,json=sufficientCount,proto3,oneof" json:"sufficient_count,omitempty"`
 	// A random number of the search. Overloaded nodes execute its large reads in this order, so that they agree.
-	Rank          uint64 `protobuf:"varint,355,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank uint64 `protobuf:"varint,355,opt,name=rank,proto3" json:"rank,omitempty"`
+	// A random number of a scroll, or zero. A node may keep the keys of the next matches from one of its pages to the next.
+	ScrollNumber  uint64 `protobuf:"varint,450,opt,name=scroll_number,json=scrollNumber,proto3" json:"scroll_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Plan) GetSufficientCount() uint64 {
 func (x *Plan) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
+	}
+	return 0
+}
+
+func (x *Plan) GetScrollNumber() uint64 {
+	if x != nil {
+		return x.ScrollNumber
 	}
 	return 0
 }
@@ -577,8 +586,11 @@ type Aggregation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Field uint32                 `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
 	// The value of a document that has none.
-	MissingValue  []byte    `protobuf:"bytes,2,opt,name=missing_value,json=missingValue,proto3,oneof" json:"missing_value,omitempty"`
-	Interval      *Interval `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	MissingValue []byte    `protobuf:"bytes,2,opt,name=missing_value,json=missingValue,proto3,oneof" json:"missing_value,omitempty"`
+	Interval     *Interval `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	// Earlier passes of the search have counted the keys below start_key, or with is_finished all of them.
+	StartKey      []byte `protobuf:"bytes,450,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	IsFinished    bool   `protobuf:"varint,451,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +644,20 @@ func (x *Aggregation) GetInterval() *Interval {
 		return x.Interval
 	}
 	return nil
+}
+
+func (x *Aggregation) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *Aggregation) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
 }
 
 type Interval struct {
@@ -787,9 +813,11 @@ func (x *Partial) GetLacksPostings() bool {
 
 // Buckets has all buckets with a match, so that sums over shards are exact.
 type Buckets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Keys   [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Counts []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// Unless it is empty, the keys from this one on were not counted, and need another pass.
+	EndKey        []byte `protobuf:"bytes,450,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,12 +866,19 @@ func (x *Buckets) GetCounts() []uint64 {
 	return nil
 }
 
+func (x *Buckets) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 var File_plan_proto protoreflect.FileDescriptor
 
 const file_plan_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"plan.proto\x12\rsyncset.query\"\xfb\x02\n" +
+	"plan.proto\x12\rsyncset.query\"\xa1\x03\n" +
 	"\x04Plan\x12,\n" +
 	"\x06fields\x18\x01 \x03(\v2\x14.syncset.query.FieldR\x06fields\x12-\n" +
 	"\x06filter\x18\x02 \x01(\v2\x15.syncset.query.FilterR\x06filter\x12-\n" +
@@ -852,7 +887,8 @@ const file_plan_proto_rawDesc = "" +
 	"\faggregations\x18\x05 \x03(\v2\x1a.syncset.query.AggregationR\faggregations\x12/\n" +
 	"\x13other_shard_numbers\x18\xe6\x01 \x03(\rR\x11otherShardNumbers\x12/\n" +
 	"\x10sufficient_count\x18\xe7\x01 \x01(\x04H\x00R\x0fsufficientCount\x88\x01\x01\x12\x13\n" +
-	"\x04rank\x18\xe3\x02 \x01(\x04R\x04rankB\x13\n" +
+	"\x04rank\x18\xe3\x02 \x01(\x04R\x04rank\x12$\n" +
+	"\rscroll_number\x18\xc2\x03 \x01(\x04R\fscrollNumberB\x13\n" +
 	"\x11_sufficient_count\"\x9a\x02\n" +
 	"\x05Field\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.syncset.query.FieldTypeR\x04type\x12\x12\n" +
@@ -886,11 +922,14 @@ const file_plan_proto_rawDesc = "" +
 	"\buses_max\x18\x03 \x01(\bR\ausesMax\x12(\n" +
 	"\rmissing_value\x18\x04 \x01(\fH\x00R\fmissingValue\x88\x01\x01\x12(\n" +
 	"\x10is_missing_first\x18\x05 \x01(\bR\x0eisMissingFirstB\x10\n" +
-	"\x0e_missing_value\"\x94\x01\n" +
+	"\x0e_missing_value\"\xd4\x01\n" +
 	"\vAggregation\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\rR\x05field\x12(\n" +
 	"\rmissing_value\x18\x02 \x01(\fH\x00R\fmissingValue\x88\x01\x01\x123\n" +
-	"\binterval\x18\x03 \x01(\v2\x17.syncset.query.IntervalR\bintervalB\x10\n" +
+	"\binterval\x18\x03 \x01(\v2\x17.syncset.query.IntervalR\binterval\x12\x1c\n" +
+	"\tstart_key\x18\xc2\x03 \x01(\fR\bstartKey\x12 \n" +
+	"\vis_finished\x18\xc3\x03 \x01(\bR\n" +
+	"isFinishedB\x10\n" +
 	"\x0e_missing_value\"\x84\x01\n" +
 	"\bInterval\x12#\n" +
 	"\rcalendar_unit\x18\x01 \x01(\tR\fcalendarUnit\x12\x19\n" +
@@ -902,10 +941,11 @@ const file_plan_proto_rawDesc = "" +
 	"\faggregations\x18\x02 \x03(\v2\x16.syncset.query.BucketsR\faggregations\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x123\n" +
 	"\x15omitted_shard_numbers\x18\xe6\x01 \x03(\rR\x13omittedShardNumbers\x12&\n" +
-	"\x0elacks_postings\x18\xe7\x01 \x01(\bR\rlacksPostings\"5\n" +
+	"\x0elacks_postings\x18\xe7\x01 \x01(\bR\rlacksPostings\"O\n" +
 	"\aBuckets\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts*\xd6\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x18\n" +
+	"\aend_key\x18\xc2\x03 \x01(\fR\x06endKey*\xd6\x02\n" +
 	"\tFieldType\x12\x16\n" +
 	"\x12FIELD_TYPE_KEYWORD\x10\x00\x12\x16\n" +
 	"\x12FIELD_TYPE_BOOLEAN\x10\x01\x12\x13\n" +

@@ -27,7 +27,7 @@ const (
 )
 
 // encodingVersion is part of each ID. Raising it makes every copy build its postings again.
-const encodingVersion = 1
+const encodingVersion = 2
 
 // ID identifies a Definition's fields and how their values are extracted.
 type ID uint64

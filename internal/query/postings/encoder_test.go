@@ -27,7 +27,7 @@ func encodeSource(t *testing.T, setting, source string) (definitions Definitions
 // A change of these bytes needs a higher encodingVersion, or queries would misread stored postings.
 func TestStoredFormatIsUnchanged(t *testing.T) {
 	definitions, lines := encodeSource(t, `["depot,time","weight"]`, `{"depot":["a\u0000","b"],"weight":-1.5}`)
-	const expected = `19827ab03bcd4935 3614cabe3991d40a ["026100ff00010302733100015031 03020304" "026200010302733100015031 03020304" "024007ffffffffffff000102733100015031 01020304"]`
+	const expected = `1301b3029d7dacad 6b679ff717624d57 ["026100ff00010302733100015031 03020304" "026200010302733100015031 03020304" "024007ffffffffffff000102733100015031 01020304"]`
 	if actual := fmt.Sprintf("%x %x %q", definitions[0].ID, definitions[1].ID, lines); actual != expected {
 		t.Errorf("the ids and postings are\n%s, expected\n%s", actual, expected)
 	}
@@ -44,7 +44,7 @@ func TestDocumentBeyondALimitOverflowsOnlyThatDefinition(t *testing.T) {
 	for name, member := range map[string]string{
 		"long value":      `"depot":"` + strings.Repeat("x", MaxValueSize+1) + `"`,
 		"many values":     `"time":[` + strings.Join(manyValues, ",") + `]`,
-		"extraction work": `"time":[` + strings.Repeat(`"2026-01-01T00:00:00Nowhere/Zone",`, 50) + `1]`,
+		"extraction work": `"time":[` + strings.Repeat(`"x",`, 5000) + `1]`,
 	} {
 		_, alone := encodeSource(t, `["weight"]`, `{`+member+`,"weight":1}`)
 		_, lines := encodeSource(t, `["depot,time","weight"]`, `{`+member+`,"weight":1}`)
