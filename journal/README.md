@@ -95,6 +95,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Merging a partial update](update-merge.md)
 - [Filters, sorts and aggregations, and the plan for secondary indexes](queries.md)
 - [Secondary indexes without a log entry, and one read for each node](secondary-indexes.md)
+- [Large documents in searches](large-documents-in-searches.md)
 - [Bounds on what one request costs a node](request-bounds.md)
 - [Wrong results and exhausted resources in the HTTP layer](request-faults.md)
 - [Requests during concurrent changes](concurrent-changes.md)
@@ -168,6 +169,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A test of log copies](tests/log-copies.md)
 - [A test of searches by fields](tests/queries.md)
 - [A test of secondary indexes](tests/secondary-indexes.md)
+- [A test of grants on searches](tests/search-grants.md)
 - [A test of the write path](tests/the-write-path.md)
 - [A test of the status, the upgrade and the engine's port](tests/status-and-upgrade.md)
 - [A test of placement and scheduling](tests/placement-and-scheduling.md)
