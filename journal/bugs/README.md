@@ -295,7 +295,7 @@ A node or gateway acted on an old cluster state after a change of users, indices
 - [A search of all indices through a gateway omitted indices](gateway-pattern-omits-indices.md)
 - [Gateways refused healthy shards while the nodes reached no leader](gateway-refuses-healthy-shards.md)
 - [An isolated gateway ignored a new `version_time_unit`](isolated-gateway-skips-version-check.md)
-- [A gateway with limited grants cannot acknowledge some alias changes](limited-gateway-cannot-acknowledge-alias.md)
+- [A gateway with limited grants could not acknowledge some alias changes](limited-gateway-cannot-acknowledge-alias.md)
 - [An old gateway's lost host blocked the finalization for 135 s](lost-gateway-host-delays-finalize.md)
 - [A paused node or gateway accepted the write of a deleted user](paused-node-serves-deleted-user.md)
 - [A repository request panicked a node before its registration](repository-request-ends-unregistered-node.md)

@@ -1,4 +1,4 @@
-# A gateway with limited grants cannot acknowledge some alias changes (open)
+# A gateway with limited grants could not acknowledge some alias changes
 
 **Found by** [a model-run test](../tests/aliases-and-migration.md). The change is committed, and the response correctly promises nothing.
 
@@ -7,6 +7,12 @@ Until a node has fenced that alias, the gateway also acknowledges no removal by 
 
 **Cause.** The [fence](../aliases.md) must reach every shard of the indices that had the alias, and nodes refuse the gateway those outside its grants.
 
-**No fix was attempted.** If any gateway could wait for a state on any shard, it could delay that shard's writes. A node could run the fence for the gateway instead.
+**Fix.** Only nodes run the fence. The primary of an index's first shard completes it whenever the state lists an unfenced alias there, and a gateway waits until the state no longer does. That needs no new message.
+It also completes the changes that nothing waits for: automatic creations, and requests that have timed out. A gateway can no longer confirm a fence, so nothing rests on its word.
 
-**Test.** `tests/knownbugs/testdata/gaps/limited-gateway-cannot-acknowledge-alias/repro.py` is expected to fail. Neither request was acknowledged in two attempts. With `--control`, whose certificate covers both indices, both were at once.
+**Rejected.** Letting a gateway ask any shard would give it requests outside its grants. It still could not be trusted to clear the record, so each later change would ask again.
+
+**Tests.** `TestGatewayAcknowledgesAnAliasThatAnIndexOutsideItsGrantsHas` replaces the script, and failed for both requests without the fix. It allows one attempt of 10 s instead of two of 2 s.
+`TestGatewayAcknowledgesNoAliasChangeBeforeEveryShardEnforcesIt` stops a node with a shard outside the grants.
+
+**Cost.** An alias change through a gateway waits for two more intervals of 50 ms.

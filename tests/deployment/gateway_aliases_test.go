@@ -33,4 +33,38 @@ func TestGatewayChangesOnlyTheAliasesWithinItsGrants(t *testing.T) {
 		change := &protocol.AliasChange{Indices: []*protocol.Index{replacement}, BaseStateVersion: state.Version}
 		assertContains(t, g.executeAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}).ErrorReason, "exceeds the grants")
 	}
+	fences := &protocol.AliasFences{IndexUuids: []string{state.Indices["scans-2"].Uuid}, StateVersion: state.Version}
+	assertContains(t, g.executeAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ConfirmAliasFences{ConfirmAliasFences: fences}}).ErrorReason, "send this request to a node")
+}
+
+func TestGatewayAcknowledgesAnAliasThatAnIndexOutsideItsGrantsHas(t *testing.T) {
+	c, dataDirectory := startClusterWithUsers(t, devcluster.Options{GatewayCount: 1}, "--grant", "admin:scans*")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["scans-day-*"],"template":{"aliases":{"scans-all":{}}}}`)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/private/_alias/scans-all", "")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_alias/scans-own", "")
+	for _, request := range [][3]string{
+		{"PUT /scans-day-1?timeout=10s", "", `"acknowledged":true`},
+		// An automatic creation waits for no fence, so the next request finds the alias unfenced.
+		{"PUT /scans-day-2/_doc/1", "{}", `"result":"created"`},
+		{"POST /_aliases?timeout=10s", `{"actions":[{"remove":{"index":"scans","alias":"scans-*"}}]}`, `"acknowledged":true`},
+	} {
+		assertContains(t, sendAsUser(t, c.GetGateways()[0], dataDirectory, "scans-admin", request[0], request[1]), request[2])
+	}
+}
+
+func TestGatewayAcknowledgesNoAliasChangeBeforeEveryShardEnforcesIt(t *testing.T) {
+	c, dataDirectory := startClusterWithUsers(t, devcluster.Options{GatewayCount: 1}, "--grant", "admin:scans*")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/single", `{"settings":{"number_of_shards":3,"number_of_replicas":0},"aliases":{"scans-all":{}}}`)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["scans-day-*"],"template":{"aliases":{"scans-all":{}}}}`)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_alias/scans-own", "")
+	node, _ := c.RequireCopies("single", 1) // The primary of shard 0 runs the fence.
+	node.Kill()
+	requireResponse := func(requestLine, body, expected string) {
+		t.Helper()
+		assertContains(t, sendAsUser(t, c.GetGateways()[0], dataDirectory, "scans-admin", requestLine, body), expected)
+	}
+	requireResponse("PUT /scans-day-1?timeout=3s", "", `"acknowledged":false`)
+	requireResponse("PUT /scans/_alias/scans-own?timeout=10s", `{"is_write_index":true}`, `"acknowledged":true`)
+	c.RequireNoError(node.Start())
+	requireResponse("POST /_aliases?timeout=15s", `{"actions":[{"remove":{"index":"scans","alias":"scans-*"}}]}`, `"acknowledged":true`)
 }

@@ -117,29 +117,6 @@ func (c *IndexResolver) WaitForAliasChange(aliasVersion uint64, deadline time.Ti
 	return nil
 }
 
-// FenceAliases reports whether, by the deadline, no shard serves a name that matches one of patterns with an earlier
-// meaning than in this process's state. That includes the changes of earlier requests that have timed out.
-func (c *IndexResolver) FenceAliases(patterns []string, deadline time.Time) bool {
-	isListed := map[string]bool{}
-	for _, pattern := range patterns {
-		isListed[pattern] = true
-	}
-	patterns = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return !strings.Contains(pattern, "*") })
-	indices := c.GetState().ListUnfencedIndices(func(name string) bool {
-		return isListed[name] || slices.ContainsFunc(patterns, func(pattern string) bool { return MatchPattern(pattern, name) })
-	})
-	stateVersion, isFenced := c.FenceIndices(indices, deadline)
-	if isFenced && len(indices) > 0 {
-		fences := &protocol.AliasFences{StateVersion: stateVersion}
-		for _, index := range indices {
-			fences.IndexUuids = append(fences.IndexUuids, index.Uuid)
-		}
-		// Without this record, the next change of these aliases only asks the shards again.
-		_, _ = c.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ConfirmAliasFences{ConfirmAliasFences: fences}})
-	}
-	return isFenced
-}
-
 // NewPendingFenceError replaces a refusal that an earlier, unacknowledged attempt of the same request may have caused. The
 // client would take that refusal for the end of the change.
 func NewPendingFenceError(refusal error) error {
