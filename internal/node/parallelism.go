@@ -65,6 +65,8 @@ type loadSample struct {
 	backgroundCount int
 	// threadWaitShare is the share of the time for which the event loop could have used more threads.
 	threadWaitShare float64
+	// hasWaitingGoroutines means that at time all threads were busy, and further goroutines were runnable.
+	hasWaitingGoroutines bool
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool
 }
@@ -73,6 +75,8 @@ type loadSample struct {
 type parallelismPolicy struct {
 	current, maximum int
 	averageUsage     float64
+	// waitingShare averages loadSample.hasWaitingGoroutines over about usageSmoothing samples.
+	waitingShare float64
 	// neededTime is when all current threads were last needed.
 	neededTime, diskTime, lowLatencyTime time.Time
 	// busyTime is when an attempt with one thread fewer was last ruled out. attemptTime is the start of
@@ -87,6 +91,7 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 		p.neededTime = sample.time
 	}
 	threadCount := float64(p.current)
+	sample.coreUsage = max(sample.coreUsage, p.updateWaitingShare(sample)*threadCount)
 	p.averageUsage += (sample.coreUsage - p.averageUsage) / usageSmoothing
 	if !prefersBatching || p.averageUsage > threadCount-minIdleCoreCount {
 		p.busyTime = sample.time
@@ -98,6 +103,7 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 	case sample.threadWaitShare > maxThreadWaitShare && !prefersBatching,
 		sample.coreUsage > highUtilization*threadCount && (!prefersBatching || p.averageUsage > saturatedUtilization*threadCount):
 		p.current, p.neededTime, p.busyTime = p.current+max(1, p.current/2), sample.time, sample.time
+		p.waitingShare = min(p.waitingShare, lowUtilization)
 		if !p.attemptTime.IsZero() {
 			p.attemptTime, p.failedAttemptCount = time.Time{}, min(p.failedAttemptCount+1, maxFailedAttemptCount)
 		}
@@ -110,6 +116,15 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 		p.current, p.neededTime = p.current-1, sample.time
 	}
 	p.current = min(max(p.current, minimum), p.maximum)
+}
+
+// updateWaitingShare returns an estimate of the threads' utilization that, unlike the CPU time, includes the time in which
+// a hypervisor or another process had their cores.
+func (p *parallelismPolicy) updateWaitingShare(sample loadSample) float64 {
+	if p.waitingShare -= p.waitingShare / usageSmoothing; sample.hasWaitingGoroutines {
+		p.waitingShare += 1.0 / usageSmoothing
+	}
+	return p.waitingShare
 }
 
 // classifySample returns the lowest allowed parallelism, and whether the node only reads, with low latency.
@@ -148,6 +163,7 @@ func (m *loadMonitor) adaptParallelism(ctx context.Context, countBackgroundJobs 
 			hasSyncedLog: m.hasSyncedLog.Swap(false), hasReadDisk: m.hasReadDisk.Swap(false),
 			backgroundCount: countBackgroundJobs(), threadWaitShare: float64(m.threadWaitTime.Swap(0)) / float64(sampleTime.Sub(previousTime)),
 		}
+		sample.hasWaitingGoroutines = resources.HasWaitingGoroutines()
 		sample.hasLowLatency = m.latencySum.Swap(0) < m.requestCount.Swap(0)*int64(maxBatchingLatency)
 		interval = busySampleInterval
 		if sample.coreUsage < idleCoreUsage {

@@ -37,6 +37,25 @@ func TestParallelismPolicy(t *testing.T) {
 	}
 }
 
+func TestThreadsAreAddedAlthoughTheHostStealsCPUTime(t *testing.T) {
+	const neededThreadCount, receivedShare = 5, 0.7
+	policy, now := parallelismPolicy{current: diskParallelism, maximum: 16}, time.Now()
+	sufficientCount, sampleCount := 0, int(10*time.Second/busySampleInterval)
+	for range sampleCount {
+		now = now.Add(busySampleInterval)
+		policy.applySample(loadSample{
+			time: now, hasSyncedLog: true, coreUsage: receivedShare * float64(min(policy.current, neededThreadCount)),
+			hasWaitingGoroutines: policy.current < neededThreadCount,
+		})
+		if policy.current >= neededThreadCount && policy.current <= 2*neededThreadCount {
+			sufficientCount++
+		}
+	}
+	if sufficientCount < sampleCount*9/10 {
+		t.Errorf("%d of %d samples had 5 to 10 threads, expected 90%%; parallelism=%d", sufficientCount, sampleCount, policy.current)
+	}
+}
+
 // runReadLoad returns the final parallelism, and how often it fell to one thread. getUsage maps a thread
 // count to the cores in use.
 func runReadLoad(getUsage func(threadCount float64) float64) (parallelism, attemptCount int) {

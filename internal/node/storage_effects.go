@@ -48,7 +48,7 @@ func (s *storage) observeSync(batch uint64) {
 }
 
 func (s *storage) RunTasks(taskCount int, runTask func(index int)) {
-	forkJoin{getLoopThreadCount(), minWorkPerThread, &s.load.threadWaitTime}.runTasks(taskCount, runTask)
+	s.forkJoin.runStep(taskCount, runTask)
 }
 
 func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {

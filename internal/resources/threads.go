@@ -2,6 +2,7 @@ package resources
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"sync"
 )
 
@@ -29,4 +30,12 @@ func updateThreads(update func()) {
 	if update(); threads.count > 0 {
 		runtime.GOMAXPROCS(max(threads.count, 1+threads.reservedCount))
 	}
+}
+
+// HasWaitingGoroutines reports whether all processors are busy at this instant, and more goroutines than processors are runnable.
+func HasWaitingGoroutines() bool {
+	samples := [...]metrics.Sample{{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples[:])
+	processorCount := samples[0].Value.Uint64()
+	return samples[1].Value.Uint64() >= processorCount && samples[2].Value.Uint64() > processorCount
 }
