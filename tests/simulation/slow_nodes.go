@@ -63,6 +63,7 @@ func (c *checker) checkSlowNodes(previous *cluster.State, entry *consensusEntry)
 	}
 	for _, shard := range entry.delta.GetShards() {
 		old := previous.GetShard(shard.Id)
+		c.checkSubstitution(previous, old, shard)
 		for listed := range shard.IterateCopies {
 			wasMember, isMember := old.FindMember(listed.Id) != nil, shard.FindMember(listed.Id) != nil
 			switch {

@@ -148,6 +148,7 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	runAnotherCluster(floorSeedInterval, drawFloorOptions)
 	runAnotherCluster(forkSeedInterval, drawForkOptions)
 	runAnotherCluster(logCopySeedInterval, drawLogCopyOptions)
+	runAnotherCluster(substitutionSeedInterval, drawSubstitutionOptions)
 	return eventCounts, err
 }
 

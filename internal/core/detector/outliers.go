@@ -149,7 +149,7 @@ type backgroundKey struct {
 	isDisk bool
 }
 
-// backgroundCounts covers all nodes that are not slow. A link counts for both of its ends.
+// backgroundCounts covers all nodes that are up and not slow. A link counts for both of its ends.
 type backgroundCounts struct {
 	total  reportCounts
 	byRack map[string]reportCounts
@@ -163,7 +163,9 @@ func (d *Detector) getBackground(key backgroundKey) *backgroundCounts {
 	}
 	b := &backgroundCounts{byRack: map[string]reportCounts{}, byNode: map[*NodeMonitor]reportCounts{}}
 	for index, s := range d.latencies.list {
-		late := d.findLateReports(d.latencies.list[index:index+1], key.rule, func(s *latencySeries) bool { return s.isDisk() == key.isDisk && !s.hasSlowEnd() })
+		late := d.findLateReports(d.latencies.list[index:index+1], key.rule, func(s *latencySeries) bool {
+			return s.isDisk() == key.isDisk && !s.hasSlowEnd() && s.observer.Status.IsUp && s.peer.Status.IsUp
+		})
 		b.total = b.total.addReports(late)
 		for _, end := range slices.Compact([]*NodeMonitor{s.observer, s.peer}) {
 			b.byNode[end] = b.byNode[end].addReports(late)
@@ -216,7 +218,9 @@ func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) (_ *prot
 			peers[peer], locations[getLocation(peer, monitor)] = true, true
 		}
 	}
-	isConclusive = hasSlowDisk || len(locations) >= requiredLocationCount && d.isOutlier(monitor, links, rule, false)
+	// Beside a lost rack, all peers may be in one. The links of the node's own rack then show that it is the outlier.
+	hasEnoughLocations := len(locations) >= requiredLocationCount || d.planner.HasLostRack() && len(peers) >= requiredLocationCount && rule.factor > 1
+	isConclusive = hasSlowDisk || hasEnoughLocations && d.isOutlier(monitor, links, rule, false)
 	// Fewer primaries cure neither one bad link nor occasional stalls.
 	if !isConclusive && (len(peers) < requiredLocationCount || rule.minStallCount > 0) {
 		return nil, false

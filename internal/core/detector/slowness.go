@@ -55,6 +55,7 @@ type slownessHistory struct {
 	isUnneeded bool
 	// needsRebuild is set once the node's copies are to be replaced.
 	needsRebuild bool
+	substitution substitution
 }
 
 // GetSlownessChange returns the change that commits the verdict on the node, or nil if the state has it.
@@ -77,6 +78,9 @@ func (d *Detector) reviewSlowness() {
 	}
 	var suspects []*NodeMonitor
 	for _, monitor := range d.monitorList {
+		if monitor.slowness.verdict == nil {
+			d.reviewStall(monitor)
+		}
 		if monitor.slowness.verdict != nil {
 			d.reviewSlowNode(monitor)
 			continue
@@ -119,11 +123,16 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 		}
 		return
 	}
+	// Handing off primaries cannot cure long delays, or a node that has none.
+	evidence.ExcludesCopies = isLong || !hasPrimaries
+	d.startVerdict(monitor, evidence)
+}
+
+func (d *Detector) startVerdict(monitor *NodeMonitor, evidence *protocol.Slowness) {
+	h := &monitor.slowness
 	if d.now-h.lastSlowTime > verdictCountWindow {
 		h.probation = 0
 	}
-	// Handing off primaries cannot cure long delays, or a node that has none.
-	evidence.ExcludesCopies = isLong || !hasPrimaries
 	h.verdict, h.verdictTime, h.lastSlowTime = evidence, d.now, d.now
 	h.probation = min(max(2*h.probation, baseProbation), maxProbation)
 	h.shedding.increaseLevel(d.now, placement.MaxShedLevel)
@@ -211,7 +220,7 @@ func (d *Detector) admitSlowNode(suspect *NodeMonitor, isSevere bool) bool {
 
 // endVerdict lets the node's primaries return step by step.
 func (h *slownessHistory) endVerdict(now time.Duration) {
-	h.verdict, h.isUnneeded, h.needsRebuild = nil, false, false
+	h.verdict, h.isUnneeded, h.needsRebuild, h.substitution = nil, false, false, substitution{}
 	h.shedding.lowerLevel(now, shedIncrement)
 	for _, s := range h.series {
 		*s = latencySeries{observer: s.observer, peer: s.peer} // The old reports must not start the next verdict.
@@ -242,6 +251,8 @@ func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 	h.needsRebuild = h.needsRebuild || isOverdue && d.canReplaceSlowNodes(monitor.Record.Rack)
 	verdict := proto.CloneOf(h.verdict)
 	verdict.ExcludesCopies = verdict.ExcludesCopies || d.now-h.verdictTime >= handoffPeriod && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule)
+	verdict.ExcludesCopies = verdict.ExcludesCopies || monitor.isStalled()
+	verdict.SubstitutedShardIds = d.reviewSubstitution(monitor, verdict.ExcludesCopies)
 	verdict.RetainedShardIds, h.isUnneeded = nil, true
 	for _, id := range d.planner.ListShardsOnNode(monitor.Record.Id) {
 		shard := d.state.GetShard(id)

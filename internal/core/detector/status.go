@@ -148,8 +148,14 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if !monitor.isReachable || isStalled {
 		d.resetBackoff(monitor)
 	}
-	isExcluded := isStalled && (!monitor.slowness.isUnneeded || !previous.IsUp) || !previous.IsUp && monitor.isInBackoff()
-	status.IsUp = monitor.isReachable && !d.hasStopped(monitor) && (!isExcluded || d.isRequiredForMinInSync(monitor))
+	isSubstituted := len(monitor.slowness.verdict.GetSubstitutedShardIds()) > 0
+	switch {
+	case !monitor.isReachable || d.hasStopped(monitor):
+	case previous.IsUp:
+		status.IsUp = !isStalled || monitor.slowness.isUnneeded || isSubstituted || d.isRequiredForMinInSync(monitor)
+	default:
+		status.IsUp = !isStalled && !monitor.isInBackoff() || d.needsReadmission(monitor, isStalled)
+	}
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = monitor.describeFailureCause()
 		d.recordFailure(monitor)
@@ -171,7 +177,11 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if status.IsHealthy && !status.IsSlow {
 		monitor.lastHealthyTime = d.now
 	}
-	status.NeedsRebuild = monitor.Record.IsReplaced || (!status.IsHealthy || monitor.slowness.needsRebuild) && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
+	// One stall of a substituted node says no more than its slowness.
+	isUnusable := !status.IsHealthy && (!isSubstituted || !isStalled)
+	status.NeedsRebuild = monitor.Record.IsReplaced || (isUnusable || monitor.slowness.needsRebuild) && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
+	status.MayCatchUp = (monitor.isReachable || monitor.isProvisionallyDown) && !status.NeedsRebuild && !health.GetIsDiskFull() && !health.GetIsStopping() &&
+		(!status.IsDegraded || health.GetIsDiskStalled())
 	status.Rank = d.computeRank(monitor, status)
 	status.AcceptsPrimaries = status.Rank == RankEligible
 	if status == previous {

@@ -126,7 +126,10 @@ func TestSlowNodeBesideALostRackKeepsThePrimariesThatOthersLackRoomFor(t *testin
 	options.RebuildDelay = time.Hour
 	h := newHarness(t, options, 6, 3, 120)
 	late := h.nodeList[0]
-	h.reportLateLinks(late, 0)
+	h.reportDelay(late, 50*time.Millisecond) // A log copy would replace a node with much longer delays.
+	if h.state.Nodes[late.id].Slowness == nil {
+		t.Fatal("the late node has no verdict")
+	}
 	setSilent(true, h.listRack("rack2")...)
 	h.runFor(3 * time.Second)
 	for _, node := range h.nodeList {
@@ -156,4 +159,31 @@ func TestSlowNodeIsDeclaredDownForItsStalledDisk(t *testing.T) {
 	if cause := h.leader.GetDetector().GetFailureCause(late.id); cause != "has a stalled disk" {
 		t.Errorf("cause=%q, expected the stalled disk", cause)
 	}
+}
+
+// reportDelay reports for 10 s that all links of late take delay.
+func (h *harness) reportDelay(late *modelNode, delay time.Duration) {
+	for range 50 {
+		h.reportLinks(func(node, peer *modelNode) uint32 {
+			if node == late || peer == late {
+				return uint32(delay.Microseconds())
+			}
+			return 1000
+		})
+		h.runFor(200 * time.Millisecond)
+	}
+}
+
+func TestVerySlowNodeBesideALostRackHandsOffAllPrimariesForGood(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 3, 120)
+	late := h.nodeList[0]
+	h.reportDelay(late, 500*time.Millisecond)
+	setSilent(true, h.listRack("rack2")...)
+	h.reportDelay(late, 500*time.Millisecond)
+	if primaryCount := h.countPrimaries(late.id); primaryCount > 0 {
+		t.Errorf("the slow node has %d primaries, expected 0", primaryCount)
+	}
+	h.entryCount = 0
+	h.reportDelay(late, 500*time.Millisecond)
+	h.expectEntryCount(0)
 }

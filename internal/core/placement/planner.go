@@ -36,7 +36,7 @@ type NodeCondition struct {
 	ShedLevel uint8
 	// NeedsRebuild means that the node has been unhealthy or slow for the rebuild delay, or was replaced.
 	NeedsRebuild bool
-	// MayCatchUp means that the node's process runs and has disk space, and that it does not need a rebuild yet.
+	// MayCatchUp means that the node's process runs, reaches its peers and has disk space, and that it does not need a rebuild yet.
 	MayCatchUp bool
 	// IsDiskFull means that each shard with a member on the node refuses writes.
 	IsDiskFull bool

@@ -73,10 +73,11 @@ func (p *Planner) improvesPrimaryBalance(entry *shardEntry, target *nodeEntry) b
 	return improvesBalance(p.getEffectiveCounts(entry.index, entry.primary, 0), copyCounts{after.inIndex - 1, after.inTotal - 1})
 }
 
-// HasRoomForPrimary reports whether the node can relieve a slow one of the shard's primary.
+// HasRoomForPrimary reports whether the node can relieve a slow one of the shard's primary. A primary that a log copy
+// is to replace must move even beyond the limit, and balancing then relieves its successor.
 func (p *Planner) HasRoomForPrimary(id protocol.ShardID, node protocol.NodeID) bool {
-	entry, target := p.shards[id], p.nodes[node]
-	return !p.isAbovePrimaryLimit(entry.index, target, 1) && p.improvesPrimaryBalance(entry, target)
+	entry, target, shard := p.shards[id], p.nodes[node], p.state.GetShard(id).ResolveHandoff()
+	return p.state.IsCopySubstituted(shard, shard.GetPrimary().GetNodeId()) || !p.isAbovePrimaryLimit(entry.index, target, 1) && p.improvesPrimaryBalance(entry, target)
 }
 
 // ComparePrimaryLoads returns a negative number if another primary of this shard's index would give node a a lower

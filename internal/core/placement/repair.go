@@ -180,7 +180,7 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 		} else if targetCount := int(shard.TargetCopyCount); len(copies.retainedNodes) >= targetCount &&
 			countDistinctRacks(copies.retainedNodes) >= min(targetCount, p.rackCount) {
 			return nodeIDs
-		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() {
+		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() || p.drainAwaitsBaseCopy(shard.Id) {
 			return nodeIDs
 		} else if p.hasInheritedShards && len(shard.Recovering) == 0 && entry.primary.disk == nil && p.awaitsDiskReports() {
 			return nodeIDs // The missing copy may have left for lack of space, and its size is not known yet.

@@ -61,7 +61,22 @@ func (p *Planner) awaitsCatchUp(id protocol.ShardID, listed *protocol.Copy) bool
 	})
 }
 
+// drainAwaitsBaseCopy reports whether a slow base copy should return before a draining member is replaced. The replacement
+// would release the log copy, and could leave all members in one rack.
+func (p *Planner) drainAwaitsBaseCopy(id protocol.ShardID) bool {
+	entry := p.shards[id]
+	return slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) && slices.ContainsFunc(p.state.GetShard(id).BaseCopies, func(base *protocol.Copy) bool {
+		node := p.nodes[base.NodeId]
+		return node.condition.IsSlow && node.condition.MayCatchUp && !node.isDraining()
+	})
+}
+
 // HasReceiver reports whether a node that is not slow is receiving a complete copy of the shard.
 func (p *Planner) HasReceiver(id protocol.ShardID) bool {
 	return len(p.shards[id].receivers) > 0
+}
+
+// CountPrimaries returns the number of shards that the node leads, or is about to.
+func (p *Planner) CountPrimaries(id protocol.NodeID) int {
+	return int(p.nodes[id].total.primaryCount)
 }
