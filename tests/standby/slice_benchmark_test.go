@@ -140,6 +140,7 @@ func (s *sliceSites) measurePhase(name string) float64 {
 	if s.replicator.GetPID() != 0 {
 		group.Go(func() { probes = s.runProbes(ctx, pollTimeout) })
 	}
+	s.startProfile(&group, name)
 	readCounters := func() [4]float64 {
 		return [4]float64{s.countSourceEntries(), s.sumCPUSeconds(s.source.GetProcesses()...), s.sumCPUSeconds(s.standby.GetProcesses()...), s.sumCPUSeconds(s.replicator)}
 	}
