@@ -49,5 +49,8 @@ Each kind of failure occurred once in 200,000 seeds, and the unsafe case of the 
 
 ## With stripes, aliases and the new placement
 
-Seeds 1 to 200,000 ran again at `f639517`. **One fails, and is open.** In seed 115935 the leader drops one of a shard's two recovering copies, and the check of placement finds that the shard has lost a rack by that.
-Its three in-sync copies stay, so no write is at risk. Whether the planner or the check is wrong has not been examined. `go test ./tests/simulation -run TestReplay -seed 115935` repeats it.
+Seeds 1 to 200,000 ran again at `f639517`. One failed, 115935, and **the check was wrong**. The leader dropped a recovering copy whose rack a member already had. The same entry began with a drain of that member's node,
+which the leader had not applied when it planned. The check judged the remaining copies by the state after the entry. The result equals that of a drain just after the drop, and the next plan adds the rack again.
+
+The same error applied to a replaced node, a new rack, and a disk that fills while the entry commits. Each entry now records the leader's state and the full disks that it had heard of, and the check judges every node by those.
+That is stricter where a drain ends or a disk is freed meanwhile. `TestDroppedRacksAreJudgedByTheLeadersView` has both directions, and `TestFixedBugsStayFixed` replays the seed.

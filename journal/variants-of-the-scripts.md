@@ -49,6 +49,16 @@ Earlier fixes had changed a procedure or added a limit, and blamed the scripts. 
 | [`deleted-index-recovery-drops-newer`](bugs/deleted-index-recovery-drops-newer.md) | Still fails. The earlier import now rejects the line and exits with 1, which the script's description accepts but its code does not. The import cannot know which document is newer |
 | [`wrong-deletes-recovery-alters-documents`](bugs/wrong-deletes-recovery-alters-documents.md) | Still fails. `jq` rounds the number and drops the version before the cluster sees the request |
 
+## Three scripts that end in a harness error
+
+In each, the script is at fault.
+
+| Script | Error | Go test |
+|---|---|---|
+| `intact-copy-truncated-without-alarm` | It waits for two old disks to serve. Its images are 5 s old and its controllers keep running, so the leader now [detects them](old-disk-detection.md), and `status` says so. When the third node returned, all 101 documents were there | `TestOldDisksWaitForAnIntactCopy` has that schedule. `TestCopyWithLostWritesIsKeptForSalvage` stops the controller to reach the loss. It requires the status and the salvaged write, and now also the alarm in the log |
+| `salvage-applies-vanished-write` | It expects `_source` in every line. Its two uncommitted writes now have extra lines with `_unconfirmed`, because the promotion after a crash of all nodes cannot prove that they were never acknowledged | `TestSalvageDoesNotApplyTheWritesOfADeposedPrimary` is new. The confirmed lines must equal what the new primary served, and an import must change nothing |
+| `retry-reorders-bulk-items`, sometimes | It binds a port for each request, and has 28,232 for a run that is shorter than `TIME_WAIT`. With all ports, three runs passed with 17,000 to 18,000 requests. With 7,233 ports, it got `EADDRINUSE` and ended in `get_primary`, in two runs of two. The original error's log was not available, so this cause is inferred | `TestRetryAnswersNoItemFromLaterWrites`, and the simulator's `checkResultOrder` |
+
 ## Second reading
 
 This review is model-labelled. A model that had written none of the replacements compared each with its original, and ran it once on `9c49b42` and on `99148f8`, with the results above.

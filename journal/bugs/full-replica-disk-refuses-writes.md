@@ -10,7 +10,7 @@ report available space, and so does a node that could replace it. They answer th
 Where they do not hold, the move starts at once, as for any other shard that refuses writes.
 
 **Not chosen.** Only starting the move at once passes the script, but a large shard would refuse writes for its whole transfer.
-Removing the member without a possible replacement would leave the shard on two copies without a time limit. Such a shard still refuses writes, and `status` names the disk.
+Removing the member without a possible replacement would leave the shard on two copies without a time limit. [A later decision](rebuild-fills-the-rest-of-a-zone.md) accepts that, for as few shards as possible.
 
 **Tests.** `TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace` and `TestCopiesLeaveADiskThatStaysFull` fail without the fix. The second had required the delay.
 

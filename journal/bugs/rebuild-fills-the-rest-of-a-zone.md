@@ -1,4 +1,4 @@
-# A rebuild fills the rest of a zone, which stops writes (open)
+# A rebuild fills the rest of a zone, which stops writes
 
 **Found by** [a model-run test](../tests/disk-space-and-placement.md). It is older than the disk allocator. No data is lost, and reads continue.
 
@@ -7,11 +7,31 @@
 **Cause.** A repair may take all space above 1.5 watermarks, so the writes that follow soon fill its target. A full member leaves the in-sync set only if a node in a free zone can replace it, and none can.
 Every shard with a copy there then refuses writes, although it has two copies on half-empty disks. Losing the whole zone refuses none.
 
-**No fix was attempted.** Each option trades copies for availability:
+**Decision.** Accepting writes on two copies ranks above a third copy. Two rules follow, and each needs the other.
 
-| Option | Drawback |
+| Rule | Alone |
 |---|---|
-| A repair of a shard that accepts writes fills no disk beyond 90% | Some shards keep two copies although a third fits, and growing data still fills the node |
-| A full member leaves without a replacement if the other members have much room | All of the node's copies leave at once, are deleted as outdated, and are rebuilt there again. Only as many should leave as free a tenth of the disk |
+| A repair of a shard that accepts writes leaves a tenth of its target's capacity available | Growing data still fills the node |
+| Members that no node can replace leave a full disk, the largest first, until a tenth is available | The next repair would return them |
 
-**Test.** `tests/knownbugs/testdata/gaps/rebuild-fills-the-rest-of-a-zone/repro.py` is expected to fail. One node had 20 of 210 MiB free and the others 107 or more. With `--control`, no write was refused.
+A copy cannot return until space is added: without it the node had less than a tenth available, and a repair needs that tenth beside the copy and its growth margin. So the cluster state needs no record, and no message changes.
+
+The leader chooses a batch at the third disk report of a full node, and the next one only two reports after the node has deleted that batch. The deletion follows the node's liveness check of 5 s, so the node's other shards refuse writes for about ten seconds.
+A copy whose deletion would not help becomes a recovering copy instead, and catches up later. That applies to small copies, to a lack of inodes, and to a disk that other files have filled.
+The other members must still have space, so no copy leaves when all disks fill together.
+
+| Not chosen | Reason |
+|---|---|
+| All members leave at once, and only some are deleted | Writes would resume sooner, but every shard of the node would have two copies meanwhile |
+| A departure in the state forbids the return | It does not end when other shards shrink |
+| The limit applies to the planner's utilization | That uses the primaries' sizes, and a node's own copies can be larger |
+
+**Wrong guess.** The two rules were expected to suffice across leaders. But a new leader took a copy of unknown size for a small one, and rebuilt it before the first disk reports. It now waits for the primary's report.
+
+**Limits.** A leader change within the few seconds of a batch can release a second one. A cluster that is over 90% full rebuilds no third copy, and `status` says so.
+
+**Tests.** `TestRebuildThatFillsARackDoesNotStopWrites` has the sizes and the check of the former script, with a shorter rebuild delay. It and `TestGrowingDataTakesOnlySomeCopiesOffTheOnlyDiskOfARack` need root, and were refused for 20 s without the fix.
+`space_release_test.go` checks the exact copies in a model.
+
+**Changed tests.** Two cases of `TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace` required the old decision. They now require that nothing leaves at first, and that the members leave after further reports.
+The two tests of reservations give the replacement its headroom, and report only each node's own copies. Both still fail without the reservation, and the second without the wait for disk reports.

@@ -19,7 +19,7 @@ Each has a test that failed without its fix.
 
 **Wrong guess.** Primaries first waited for the disk reports of every node under every leader. The model of the failover sends none, and a returning rack then regained its primaries 3 s late. Only a leader that inherits shards waits.
 
-**Open:** [a rebuild fills the rest of a zone, which stops writes](../bugs/rebuild-fills-the-rest-of-a-zone.md). A build that waits for space shows in `status` as 0% done, and only the log has the reason.
+**Fixed later:** [a rebuild fills the rest of a zone, which stops writes](../bugs/rebuild-fills-the-rest-of-a-zone.md). A build that waits for space shows in `status` as 0% done, and only the log has the reason.
 
 ## On real processes
 

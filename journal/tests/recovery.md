@@ -29,12 +29,24 @@ This is a model-run test on real processes and in the packages' tests. The machi
 
 With 3,000 shards on 6 nodes and 4 cores, a snapshot took 7.9 to 12.6 s with the floor, and 3.2 to 9.6 s without it, in three runs each. The floor added about 4.6 s of CPU time on the nodes together, and 1.7 s on the controllers.
 
+## Fixed later
+
+| Find | Cause and fix | Test that fails without the fix |
+|---|---|---|
+| If the chosen node was lost between `accept-data-loss` and its fetch, `status` offered only an empty shard. `recover-cluster` had the same gap | The commands unlisted the other complete copies. They now stay recovering candidates. The promotion unlists them, so one with other entries still becomes a kept copy, and never catches up | The scenarios `log_copy_accept_data_loss_loses_chosen_node` and `log_copy_recover_cluster_loses_chosen_node` |
+| A rebuild that had just installed its snapshot did not replace a survivor that was cut off from the nodes | The three causes below | `log_copy_survivor_cut_off_beside_rebuild`, without any one of the three |
+| An empty rebuild counted as a kept copy in `status` | A kept copy needs an entry or damage, as for its deletion | `TestKeptCopyOfAnUnavailableShardIsNotCalledDamaged` |
+
+1. Recovering copies were no candidates while the primary was up. This was the only cause that reading had found. Now the leader seals them first, and the primary and the log copies only after an answer.
+   Until then the promotion has no timeout and blocks no other change, because its primary may work. `log_copy_survivor_cut_off_beside_empty_rebuild` fails without either rule.
+2. No request reaches a primary that is cut off, so it asked for no other log copy. The leader then knew of one broken link only, and could not tell which node was at fault. A failed log copy is now replaced without a request.
+3. An idle primary answered with the same position as its log copy. The leader took the first of the highest answers, so no candidate fetched. This also applied to base copies.
+
+**The 500 remains unexplained.** One write beside a log copy got it after its timeout, while the machine was overloaded, and the logs show no cause. Neither 24 repetitions showed it, nor 3,862 more writes in eight clusters
+that shared one core with 60 busy processes. It is the documented answer if a log copy's node stalls for the whole timeout and no other node is free. Cause 3 could also give it, if the load made the primary look isolated.
+
 ## Not changed
 
-- If the chosen node is lost between `accept-data-loss` and its fetch, the other base copies are already kept copies, so `status` offers only an empty shard. `salvage` of one of them and the log copy, and an import, gave back every document.
-- If the survivor is cut off from the nodes only, a rebuild that has just installed its snapshot does not take over. The shard waits for the link or for a base copy.
-- An empty rebuild counts as a kept copy in `status`.
-- One write beside a log copy got a 500 after its timeout, while the machine was overloaded. The logs show no cause, and 24 repetitions did not show it.
 - A `_forcemerge` took over 60 s with `-race`. Later slow ones were waiting for their merges, before [the fix of the pacer](speed-work.md).
 
 ## Second reading
