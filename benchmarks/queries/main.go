@@ -36,6 +36,8 @@ var (
 	replicaCount   = flag.Int("replicas", 2, "number of replicas")
 	documentCount  = flag.Int("documents", 1_000_000, "number of scans")
 	documentSize   = flag.Int("document-size", 1000, "approximate bytes of a scan")
+	fillBatchSize  = flag.Int("batch-size", 2000, "scans in each batch of the step fill")
+	writerCount    = flag.Int("writers", 24, "clients of the step fill")
 	searchRate     = flag.Float64("search-rate", 20, "searches per second")
 	writeRate      = flag.Float64("write-rate", 5000, "single writes per second")
 	floodCount     = flag.Int("flood", 64, "clients of a flood")
@@ -112,14 +114,14 @@ func runOpenLoop(name string, rate float64, isDone func(elapsed time.Duration) b
 }
 
 func fillIndex() {
-	const batchSize, writerCount = 2000, 24
+	batchSize := *fillBatchSize
 	var nextNumber atomic.Int64
 	var writers sync.WaitGroup
 	startTime, startCPU := time.Now(), getCPUSeconds()
-	for range writerCount {
+	for range *writerCount {
 		writers.Go(func() {
 			var body []byte
-			for end := int(nextNumber.Add(batchSize)); end-batchSize < *documentCount; end = int(nextNumber.Add(batchSize)) {
+			for end := int(nextNumber.Add(int64(batchSize))); end-batchSize < *documentCount; end = int(nextNumber.Add(int64(batchSize))) {
 				body = body[:0]
 				for number := end - batchSize; number < min(end, *documentCount); number++ {
 					body = appendScan(fmt.Appendf(body, `{"index":{"_id":"%x","routing":"P%d"}}`+"\n", mixBits(number), getParcel(number)), number)
@@ -180,7 +182,9 @@ func runStep(step string) {
 	switch name, otherStep, _ := strings.Cut(step, "+"); {
 	case name == "create":
 		requireSuccess("PUT", "/scans", fmt.Appendf(nil, `{"settings":{"number_of_shards":%d,"number_of_replicas":%d},"mappings":%s}`, *shardCount, *replicaCount, mappings))
-		requireSuccess("GET", "/_cluster/health?wait_for_status=green&timeout=60s", nil)
+		for status := http.StatusRequestTimeout; status == http.StatusRequestTimeout; {
+			status, _ = sendRequest("GET", "/_cluster/health?wait_for_status=green&timeout=60s", nil)
+		}
 	case name == "index":
 		startTime := time.Now()
 		requireSuccess("PUT", "/scans/_settings", []byte(`{"index.indexed_fields":["order_reference","depot,time"]}`))
@@ -201,7 +205,10 @@ func runStep(step string) {
 	case name == "writes":
 		timeWrites(otherStep)
 	case searches[name] != nil:
+		listDepotScans()
+		startTime := time.Now()
 		searches[name]() // The first search indexes the write buffers, and opens the tables.
+		fmt.Printf("first=%dms ", time.Since(startTime).Milliseconds())
 		runOpenLoop(name, *searchRate, func(elapsed time.Duration) bool { return elapsed >= *duration }, searches[name])
 	default:
 		log.Fatalf("unknown step %q", step)

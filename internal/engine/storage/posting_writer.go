@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
@@ -41,8 +42,9 @@ type postingWriter struct {
 	inputs     []*run
 	keptSeqNos *roaring64.Bitmap
 	// encoder is nil if all definitions are copied.
-	encoder   *postings.Encoder
-	extracted postings.List
+	encoder *postings.Encoder
+	// extracted is from extractedLists, or nil while it would be empty.
+	extracted *postings.List
 	// spills are temporary tables, each with an earlier content of extracted.
 	spills []*run
 
@@ -50,6 +52,9 @@ type postingWriter struct {
 	current *table.Writer
 	written []table.Info
 }
+
+// extractedLists has empty lists, whose growth would otherwise take a tenth of the time of extracting postings.
+var extractedLists = sync.Pool{New: func() any { return &postings.List{} }}
 
 // newPostingWriter returns a writer for a run with documents of inputs, or with new ones if there are none. While the
 // shard's definitions are unknown, it keeps those of the inputs.
@@ -99,6 +104,8 @@ func (w *postingWriter) addDocument(key protocol.Key, value []byte, seqNo uint64
 	document, err := DecodeValue(key, value)
 	if err != nil {
 		return err
+	} else if w.extracted == nil {
+		w.extracted = extractedLists.Get().(*postings.List)
 	}
 	if w.encoder.EncodeDocument(&document, w.extracted.Add); uint64(w.extracted.GetSize()) >= sortedSizeFactor*w.store.options.MinRunSize {
 		return w.spillExtracted()
@@ -107,11 +114,16 @@ func (w *postingWriter) addDocument(key protocol.Key, value []byte, seqNo uint64
 }
 
 func (w *postingWriter) writeExtracted(write func(key, value []byte) error) (err error) {
+	if w.extracted == nil {
+		return nil
+	}
 	w.extracted.Sort()
 	for i := 0; i < w.extracted.GetCount() && err == nil; i++ {
 		err = write(w.extracted.GetPosting(i))
 	}
 	w.extracted.Reset()
+	extractedLists.Put(w.extracted)
+	w.extracted = nil
 	return cmp.Or(err, w.finishTable())
 }
 

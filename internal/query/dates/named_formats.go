@@ -40,6 +40,9 @@ func (f epochFormat) parseDate(text string, zone *time.Location, roundsUp bool) 
 	if isNegative && strings.Trim(fraction, "0") != "" && date > math.MinInt64 {
 		date--
 	}
+	if zone == time.UTC {
+		return date, true
+	}
 	return completeWallTime(time.UnixMilli(date).UTC(), zone, time.Millisecond, false), true
 }
 

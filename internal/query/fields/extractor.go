@@ -147,7 +147,7 @@ func (e *Extractor) visitValue(offset int, complete, partial uint64, pathOffset 
 		return min(offset+1, len(source))
 	case '{':
 		e.MalformedCount += uint64(bits.OnesCount64(complete))
-		return skipContent(source, e.visitMembers(offset+1, partial, pathOffset))
+		return skipContent(source, e.visitMembers(offset+1, partial, pathOffset), '{', '}')
 	}
 	if end = skipValue(source, offset); complete != 0 {
 		value := parseScalar(source[offset:end])

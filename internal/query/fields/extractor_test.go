@@ -1,6 +1,7 @@
 package fields
 
 import (
+	"encoding/json"
 	"math"
 	"testing"
 
@@ -36,6 +37,29 @@ func TestExtractorEndsOnInvalidText(t *testing.T) {
 		}
 		if _, err := extractKeywords(source); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+func drawJSON(t *rapid.T, depth int) any {
+	text := rapid.StringOfN(rapid.RuneFrom([]rune(`"\{}[]a`)), 0, 3, -1)
+	child := rapid.Custom(func(t *rapid.T) any { return drawJSON(t, depth-1) })
+	switch rapid.IntRange(0, min(1+2*depth, 3)).Draw(t, "kind") {
+	case 0:
+		return -1.5
+	case 1:
+		return text.Draw(t, "string")
+	case 2:
+		return rapid.SliceOfN(child, 0, 4).Draw(t, "array")
+	}
+	return rapid.MapOfN(text, child, 0, 4).Draw(t, "object")
+}
+
+func TestSkipValueFindsTheEndOfAnyValue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		encoded, _ := json.Marshal(drawJSON(t, 4))
+		if end := skipValue("["+string(encoded)+`,"]}",{}]`, 1); end != 1+len(encoded) {
+			t.Fatalf("end=%d, expected %d for %s", end, 1+len(encoded), encoded)
 		}
 	})
 }

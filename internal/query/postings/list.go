@@ -2,9 +2,7 @@ package postings
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"slices"
 	"sort"
 )
 
@@ -64,18 +62,6 @@ func (l *List) getKey(entry *listEntry) []byte {
 // Reset empties the list and keeps its memory.
 func (l *List) Reset() {
 	l.data, l.entries = l.data[:0], l.entries[:0]
-}
-
-// Sort orders the postings by key.
-func (l *List) Sort() {
-	slices.SortFunc(l.entries, func(left, right listEntry) int {
-		if left.id != right.id {
-			return cmp.Compare(left.id, right.id)
-		} else if left.abbreviation != right.abbreviation {
-			return cmp.Compare(left.abbreviation, right.abbreviation)
-		}
-		return bytes.Compare(l.getKey(&left), l.getKey(&right))
-	})
 }
 
 // MergeLists returns a sorted list with the postings of two sorted ones.
