@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,15 +44,22 @@ type indexedSearch struct {
 	definitions postings.Definitions
 	scans       []*query.IndexScan
 
-	copy    *shardCopy
-	view    view
-	buffers []indexedBuffer
-	summary *postings.Summary
+	openedCopy
+	// candidates has, by their index in Copies, the open copies that have had a hit. Most hits are displaced by those
+	// of later copies, so the sources are read last.
+	candidates map[int]openedCopy
+	summary    *postings.Summary
 	// segment is nil while the source is the run at runIndex.
 	segment  *bufferSegment
 	runIndex int
 	// hasOnlyLatest is set if no version in segment has been replaced.
 	hasOnlyLatest bool
+}
+
+type openedCopy struct {
+	copy    *shardCopy
+	view    view
+	buffers []indexedBuffer
 }
 
 // SignalDefinitions must follow a change of the results of Options.GetDefinitions.
@@ -127,21 +135,27 @@ func (s *indexedSearch) getScrollName() string {
 }
 
 func (s *indexedSearch) searchCopies() error {
+	s.candidates = map[int]openedCopy{}
+	defer func() {
+		for _, opened := range s.candidates {
+			opened.view.closeView()
+		}
+	}()
 	for i := 0; i < len(s.Copies) && !s.collector.HasFailed(); i++ {
-		s.collector.CopyIndex = i
-		if err := s.searchCopy(s.Copies[i]); errors.Is(err, errResultTooLarge) {
-			return err
-		} else if err != nil {
+		if err := s.searchCopy(i); err != nil {
 			return s.engine.handleReadError(s.Copies[i], err)
 		}
 	}
 	if s.IsBounded && s.collector.IsWorkExhausted() {
 		return ErrNeedsScan
+	} else if s.Read.OmitsSource || s.collector.HasFailed() {
+		return nil
 	}
-	return nil
+	return s.loadSources()
 }
 
-func (s *indexedSearch) searchCopy(copyID protocol.CopyID) (err error) {
+func (s *indexedSearch) searchCopy(copyIndex int) (err error) {
+	copyID := s.Copies[copyIndex]
 	if s.copy = s.engine.findCopy(copyID); s.copy == nil {
 		return newCopyError(copyID, ErrUnknownCopy)
 	} else if len(s.scans) == 0 { // This node's state lacks the definition that the sender's has.
@@ -151,7 +165,8 @@ func (s *indexedSearch) searchCopy(copyID protocol.CopyID) (err error) {
 	if s.view, s.buffers, err = s.engine.openIndexedView(s.copy, s.definitions, s.buffers, s.job.AddRecord); err != nil {
 		return err
 	}
-	defer s.view.closeView()
+	s.collector.CopyIndex = copyIndex
+	defer s.releaseCopy(copyIndex, s.collector.GetAddedHitCount())
 	tables := s.view.tables
 	index := slices.IndexFunc(s.scans, func(scan *query.IndexScan) bool { return tables.HasPostings(scan.Definition.ID) })
 	if tables.IsBounded = s.IsBounded; index < 0 {
@@ -174,22 +189,28 @@ func (s *indexedSearch) searchCopy(copyID protocol.CopyID) (err error) {
 	}
 	if errors.Is(err, postings.ErrMalformed) {
 		return storage.ClassifyReadError(err)
-	} else if err != nil || s.Read.OmitsSource || s.collector.HasFailed() {
-		return err
 	}
-	return s.loadSources()
+	return err
 }
 
-// loadSources completes the hits from the current copy, which are those without a source.
+// releaseCopy closes the current copy, unless it has added hits that need their sources.
+func (s *indexedSearch) releaseCopy(copyIndex, previousHitCount int) {
+	if s.Read.OmitsSource || s.collector.GetAddedHitCount() == previousHitCount {
+		s.view.closeView()
+		return
+	}
+	s.candidates[copyIndex], s.buffers = s.openedCopy, nil
+}
+
+// loadSources completes the hits, each from the view that it was found in.
 func (s *indexedSearch) loadSources() error {
 	hits, size := s.collector.ListHits(), hitSizes{}
 	for i := range hits {
-		if hit := &hits[i].Document; hit.Source == nil {
-			if err := s.UseDocument(hit.Key, func(loaded *protocol.Document) { hit.Source = bytes.Clone(loaded.Source) }); err != nil {
-				return err
-			}
-		}
-		if err := s.addHitSize(&size, &hits[i]); err != nil {
+		hit := &hits[i]
+		s.openedCopy = s.candidates[hit.CopyIndex]
+		if err := s.UseDocument(hit.Document.Key, func(loaded *protocol.Document) { hit.Document.Source = bytes.Clone(loaded.Source) }); err != nil {
+			return s.engine.handleReadError(s.Copies[hit.CopyIndex], err)
+		} else if err := cmp.Or(s.addHitSize(&size, hit), s.job.AddRecord(len(hit.Document.Source))); err != nil {
 			return err
 		}
 	}

@@ -111,6 +111,11 @@ func (c *IndexCollector) ListHits() []Hit {
 	return c.top.hits
 }
 
+// GetAddedHitCount returns the number of documents that have been among the best so far.
+func (c *IndexCollector) GetAddedHitCount() int {
+	return c.top.addedCount
+}
+
 // isCounting reports whether a match matters even if it is no hit.
 func (c *IndexCollector) isCounting() bool {
 	return c.totalCount < c.sufficientCount

@@ -20,13 +20,18 @@ type Hit struct {
 	Index *protocol.Index
 }
 
-// topHits keeps the limit hits with the lowest sort keys, in at most twice their memory.
+// A surplus of 1/surplusDivisor of the limit spreads the cost of a sort, and still keeps worstKey close to its final value.
+const surplusDivisor = 4
+
+// topHits keeps the limit hits with the lowest sort keys.
 type topHits struct {
 	hits  []Hit
 	limit int
 	// worstKey, once set, is the last of limit known hits.
 	worstKey []byte
 	keysSize int
+	// addedCount includes the hits that have been dropped.
+	addedCount int
 }
 
 func (t *topHits) isCandidate(sortKey []byte) bool {
@@ -34,8 +39,8 @@ func (t *topHits) isCandidate(sortKey []byte) bool {
 }
 
 func (t *topHits) addHit(hit Hit) error {
-	t.hits, t.keysSize = append(t.hits, hit), t.keysSize+len(hit.SortKey)
-	if len(t.hits) >= 2*t.limit || t.keysSize > 2*maxSortKeysSize {
+	t.hits, t.keysSize, t.addedCount = append(t.hits, hit), t.keysSize+len(hit.SortKey), t.addedCount+1
+	if len(t.hits) > t.limit+t.limit/surplusDivisor || t.keysSize > 2*maxSortKeysSize {
 		return t.truncateHits()
 	}
 	return nil
