@@ -192,6 +192,11 @@ func (d *Detector) ApplyState(state *cluster.State, delta *protocol.StateDelta) 
 // HandleReports records the peers that observer has found silent. For a gateway, observer needs only Record and Health.
 func (d *Detector) HandleReports(observer *NodeMonitor, message *protocol.NodeMessage) {
 	d.recordSuspicions(observer, message.GetSuspicions())
+	for _, id := range message.GetSilentNodeIds() {
+		if d.monitors[id] != nil {
+			observer.isolation.recordSilenceReport(d.now, id)
+		}
+	}
 	for _, id := range message.GetUnresponsiveNodeIds() {
 		if monitor := d.monitors[id]; monitor != nil {
 			monitor.needsMemberCheck = true

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
 )
 
@@ -24,6 +26,8 @@ type isolationEvidence struct {
 	removalRequestTimes map[protocol.NodeID]time.Duration
 	// unresponsiveReportTimes holds when the node last reported each other node as unresponsive.
 	unresponsiveReportTimes map[protocol.NodeID]time.Duration
+	// silenceReportTimes holds when the node last reported that each other node does not even answer pings.
+	silenceReportTimes map[protocol.NodeID]time.Duration
 	// suspicionEndTime follows a request that leaves a shard without any working replica.
 	suspicionEndTime time.Duration
 	// The verdict applies from isolationStartTime until isolationEndTime.
@@ -79,10 +83,24 @@ func (e *isolationEvidence) recordUnresponsiveReport(now time.Duration, node pro
 	e.unresponsiveReportTimes[node] = now
 }
 
+func (e *isolationEvidence) recordSilenceReport(now time.Duration, node protocol.NodeID) {
+	if e.silenceReportTimes == nil {
+		e.silenceReportTimes = map[protocol.NodeID]time.Duration{}
+	}
+	e.silenceReportTimes[node] = now
+}
+
+// wasPeerSilent reports whether observer has had no path to peer at startTime or since. A removal request or an
+// unanswered attempt alone does not show that, since a slow disk causes both. Nodes report silence from version 5 on.
+func (d *Detector) wasPeerSilent(observer, peer *NodeMonitor, startTime time.Duration) bool {
+	reportTime, exists := observer.isolation.silenceReportTimes[peer.Record.Id]
+	return exists && reportTime >= startTime-2*linkmonitor.SilenceReportInterval || !d.state.HasVersion(cluster.Version5)
+}
+
 // recordBlockedRecovery takes observer's report of an unresponsive node as evidence of that node's isolation, if
 // it blocks a recovery from observer. A node that leads no replicas makes no removal requests that would reveal it.
 func (d *Detector) recordBlockedRecovery(observer, reported *NodeMonitor) {
-	if observer.hasSymptom || !reported.Status.IsUp || !d.isRecoveryBlocked(observer, reported) {
+	if observer.hasSymptom || !reported.Status.IsUp || !d.wasPeerSilent(observer, reported, d.now) || !d.isRecoveryBlocked(observer, reported) {
 		return
 	}
 	isolation := &reported.isolation
@@ -150,8 +168,8 @@ func (d *Detector) hasThirdRack(monitor *NodeMonitor) bool {
 }
 
 // evaluateRemovalRequests starts a verdict on a node that has asked to remove all replicas of a shard, if it has
-// reported at least two healthy nodes. One faulty node is more likely than two, and one faulty rack than two.
-// A reported node counts only once it has been heard again, because a primary can notice a crash before
+// reported at least two healthy nodes that do not answer its pings. One faulty node is more likely than two, and one faulty
+// rack than two. A reported node counts only once it has been heard again, because a primary can notice a crash before
 // the leader. It does not count if it has been down since, which explains the request.
 func (d *Detector) evaluateRemovalRequests(monitor *NodeMonitor) {
 	isolation := &monitor.isolation
@@ -161,7 +179,7 @@ func (d *Detector) evaluateRemovalRequests(monitor *NodeMonitor) {
 		switch peer := d.monitors[id]; {
 		case peer == nil || d.now-requestTime > removalRequestWindow || requestTime < peer.returnTime:
 			delete(isolation.removalRequestTimes, id)
-		case !d.hasWorkedSince(peer, requestTime):
+		case !d.hasWorkedSince(peer, requestTime) || !d.wasPeerSilent(monitor, peer, requestTime):
 		case d.hasReplicatedSince(monitor, peer, requestTime-d.options.FailureTimeout+settlingPeriod): // The link is saturated, not cut.
 		case peer.Status.Rank <= RankSlow:
 			healthyPeers = append(healthyPeers, peer)

@@ -17,7 +17,9 @@ func (d *Detector) ListNodeProblems() map[protocol.NodeID]string {
 func (d *Detector) ListDegradationCauses() map[string]string {
 	causes := map[string]string{}
 	for _, monitor := range d.monitorList {
-		if monitor.Status.IsUp && monitor.Status.IsDegraded {
+		// Until the next Tick, a heartbeat may have ended the stall that Status still reflects.
+		hasCause := monitor.Health.GetIsDiskStalled() || monitor.lacksState || d.now < monitor.isolation.isolationEndTime
+		if monitor.Status.IsUp && monitor.Status.IsDegraded && hasCause {
 			causes[monitor.Record.Name] = monitor.DescribeProblem()
 		}
 	}

@@ -456,7 +456,7 @@ func TestUnreachableRecoveringCopyDoesNotBlockAReplacement(t *testing.T) {
 	isolated := members[2]
 	reportIsolatedNodeFor := func(duration time.Duration) {
 		for range duration / time.Second {
-			h.leader.HandleNodeMessage(h.now, members[0].id, &protocol.NodeMessage{UnresponsiveNodeIds: []uint64{isolated.id}})
+			h.leader.HandleNodeMessage(h.now, members[0].id, buildSilenceReport(isolated))
 			h.runFor(time.Second)
 		}
 	}
@@ -471,7 +471,14 @@ func TestUnreachableRecoveringCopyDoesNotBlockAReplacement(t *testing.T) {
 	h.runUntil(3*time.Second, "the verdict has ended", func() bool { return h.isGreen() && len(h.leader.GetDetector().ListNodeProblems()) == 0 })
 }
 
+// requestRemoval acts as the primary of shard 1, which has no path to nodes.
 func (h *harness) requestRemoval(nodes ...*modelNode) {
+	h.leader.HandleNodeMessage(h.now, h.getPrimaryNode().id, &protocol.NodeMessage{SilentNodeIds: buildSilenceReport(nodes...).SilentNodeIds})
+	h.requestRemovalWithoutSilence(nodes...)
+}
+
+// requestRemovalWithoutSilence acts as the primary of shard 1, whose pings nodes still answer.
+func (h *harness) requestRemovalWithoutSilence(nodes ...*modelNode) {
 	shard := h.state.GetShard(1)
 	change := &protocol.ShardChange{ShardId: 1, ConfigVersion: shard.ConfigVersion, PrimaryTerm: shard.PrimaryTerm}
 	for _, member := range shard.InSync {
@@ -510,7 +517,7 @@ func TestUnresponsiveRecoveringCopyAlsoRevealsAnIsolatedPrimary(t *testing.T) {
 	h := newHarness(t, defaultOptions, 3, 3, 1)
 	members := h.listMemberNodes()
 	reportUnresponsive := func(sender, reported *modelNode) {
-		h.leader.HandleNodeMessage(h.now, sender.id, &protocol.NodeMessage{UnresponsiveNodeIds: []uint64{reported.id}})
+		h.leader.HandleNodeMessage(h.now, sender.id, buildSilenceReport(reported))
 	}
 	h.blocksCatchUp = true
 	h.requestRemoval(members[2])

@@ -21,6 +21,7 @@ func (h *harness) reportPartition(isReporting func(primary *protocol.Node) bool)
 				continue
 			}
 			message.UnresponsiveNodeIds = append(message.UnresponsiveNodeIds, listed.NodeId)
+			message.SilentNodeIds = message.UnresponsiveNodeIds
 			if shard.FindMember(listed.Id) != nil && !listed.IsFailed {
 				change.Removals, message.Changes = append(change.Removals, listed.Id), []*protocol.ShardChange{change}
 			}

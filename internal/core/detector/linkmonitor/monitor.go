@@ -43,7 +43,7 @@ type Effects interface {
 //     journal/link-relay.md.
 //
 // It also tells the leader how long each peer takes to acknowledge entries, so that the leader can find a slow
-// node. See latency.go.
+// node (latency.go), and which peers answer on no path, so that it can find an isolated one (silent_peers.go).
 //
 // One goroutine drives it: SetTime, then input methods, and Tick every few milliseconds while the node waits
 // for any reply.
@@ -71,6 +71,8 @@ type Monitor struct {
 	tickTime, reportTime time.Duration
 	// checkEndTime is when the latest CheckPeer stops needing ticks.
 	checkEndTime time.Duration
+	// silenceReportTime is that of the last report of silent peers.
+	silenceReportTime time.Duration
 
 	latencies latencyWindow
 	// measuredLink had the latest burst of probes, or is nil.
@@ -145,5 +147,6 @@ func (m *Monitor) ApplyState(state *cluster.State) {
 func (m *Monitor) Tick() {
 	m.testPaths()
 	m.reportSuspicions()
+	m.reportSilentPeers()
 	m.reportLatencies()
 }

@@ -36,6 +36,7 @@ type testNode struct {
 	network           *network
 	pendingPeers      map[protocol.NodeID]bool
 	isHandshakeQueued bool
+	silenceReports    [][]protocol.NodeID
 
 	pingCount, probeCount, dialingProbeCount, retryCount, reportCount, resetCount int
 }
@@ -85,6 +86,7 @@ func (n *network) advanceTime(duration time.Duration) {
 		for id, node := range n.nodes {
 			if node.SetTime(n.now); n.now%(10*time.Millisecond) == 0 && id != n.pausedNode {
 				node.testPaths()
+				node.reportSilentPeers()
 			}
 		}
 		arriving := n.inFlight
@@ -140,7 +142,10 @@ func (t *testNode) RetryRequests(peer protocol.NodeID) {
 	}
 }
 
-func (t *testNode) SendToController(*protocol.NodeMessage) {}
+func (t *testNode) SendToController(message *protocol.NodeMessage) {
+	t.silenceReports = append(t.silenceReports, message.SilentNodeIds)
+}
+
 func (t *testNode) ReportUnresponsive(protocol.NodeID)     { t.reportCount++ }
 func (t *testNode) Disconnect(protocol.NodeID)             { t.resetCount++ }
 func (t *testNode) IsHandshakeQueued(protocol.NodeID) bool { return t.isHandshakeQueued }
