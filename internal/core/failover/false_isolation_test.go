@@ -58,3 +58,34 @@ func TestRemovalRequestsAloneRevealIsolationBeforeFinalization(t *testing.T) {
 	h.requestRemovalWithoutSilence(members[1:]...)
 	h.runUntil(200*time.Millisecond, "a replica leads", func() bool { return h.getPrimaryNode() != members[0] })
 }
+
+// Beside a lost rack the node stays up, and its peers exceed the primary limit without it.
+func TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls(t *testing.T) {
+	for _, stallIntervalCount := range []int{3, 10} {
+		h := newHarnessWithLostRack(t)
+		stalled := h.listRack("rack0")[0]
+		h.reportLateLinks(stalled, 0)
+		returnedCount := 0
+		for elapsedCount := range 150 {
+			if stalled.health = nil; elapsedCount%stallIntervalCount == 0 {
+				stalled.health = &protocol.NodeHealth{IsDiskStalled: true}
+			}
+			previousCount := h.countPrimaries(stalled.id)
+			h.reportLinks(func(node, peer *modelNode) uint32 {
+				if node == stalled || peer == stalled {
+					return 500_000
+				}
+				return 1000
+			})
+			h.runFor(200 * time.Millisecond)
+			if h.countPrimaries(stalled.id) > previousCount {
+				returnedCount++
+			}
+		}
+		if returnedCount > 1 {
+			t.Errorf("stallIntervalCount=%d: primaries returned in %d intervals, expected at most 1", stallIntervalCount, returnedCount)
+		}
+		stalled.health = nil
+		h.runUntil(time.Minute, "the node leads again", func() bool { return h.countPrimaries(stalled.id) > 0 })
+	}
+}
