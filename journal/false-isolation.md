@@ -1,0 +1,32 @@
+# Promotions without a node that is down
+
+## Problem
+
+In [the second run on 24 nodes](where-the-time-goes.md#the-same-job-with-stable-handling-of-slow-nodes), 5,389 of 7,871 promotions replaced a primary whose node was never declared down.
+Only a degraded node loses its primaries in that way, but the leader did not log why a node was degraded. It now logs `declared a node degraded` with the cause.
+
+## Reproduction
+
+Nine processes in three racks had 108 shards and a light load, and one rack was killed. For 22 s, two of the three nodes of a second rack took turns at syncs that were 0.55 s longer.
+No link was cut or saturated. The log showed two causes. Pausing the same nodes for 0.5 s at a time showed neither.
+
+**A healthy primary was taken for isolated.** The evidence was a request to remove all replicas of a shard, and requests about two nodes that the leader still heard. Beside a lost rack, every removal is of a shard's last replica.
+Two slow disks within 3 s therefore convicted their common peer for 10 s. Late acknowledgements were meant to refute that, but the leader ignores reports about a slow node, and a stalled disk acknowledges nothing.
+
+**A stalled node regained primaries between its stalls.** It stayed up, because its shards needed it. Each stall moved its primaries by promotion, which put their new nodes above the primary limit.
+Such a node hands off the excess even to a slow one, and that rule ignored the slow node's backoff. The backoff also never doubled, because only a verdict of down counted as a failure.
+
+**Wrong guess.** We expected saturated links. Most of the promotions had the second cause, which has nothing to do with isolation.
+
+## Options for the evidence of isolation
+
+A removal request says that a replica made no progress. Isolation is a claim about paths, and only the link monitor tests those: a peer's transport answers pings without its disk or its event loop.
+
+| Evidence | Verdict |
+|---|---|
+| Count acknowledgements of slow nodes too | A stalled disk sends none |
+| The existing report of unresponsive nodes | It includes every attempt that timed out, which a stalled disk causes too |
+| The existing suspicions | Any frame ends them, so they miss a node that receives but cannot send |
+| **A new report of the peers that answer no ping on any path** | Chosen. A removal request or a blocked recovery counts only with it |
+
+Nodes of 0.4.0 do not send that report, so the earlier rule applies until `finalize-upgrade`. The cost: a node whose connections are refused, not dropped, is called isolated after 0.3 s instead of at once.
