@@ -145,6 +145,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	monitor.hasSymptom = monitor.isReachable && (isDiskStalled || monitor.lacksState || d.isIsolated(monitor))
 	status.IsDegraded = monitor.hasSymptom && (previous.IsDegraded || d.allowsDegradation(monitor))
 	isStalled := status.IsDegraded && (health.GetIsDiskStalled() || monitor.lacksState)
+	isNewStall := isStalled && d.now >= monitor.primaryBackoffEndTime
 	if !monitor.isReachable || isStalled {
 		d.resetBackoff(monitor)
 	}
@@ -161,6 +162,8 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 		d.recordFailure(monitor)
 		// Each registration in a crash loop would otherwise restart the rebuild delay.
 		monitor.lastHealthyTime = min(monitor.lastHealthyTime, d.now-monitor.downtimeAtReturn)
+	} else if status.IsUp && isNewStall {
+		d.recordFailure(monitor) // The node stays up because its shards need it, but it loses its primaries again.
 	}
 
 	if status.IsUp && !previous.IsUp {
@@ -182,6 +185,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	status.NeedsRebuild = monitor.Record.IsReplaced || (isUnusable || monitor.slowness.needsRebuild) && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
 	status.MayCatchUp = (monitor.isReachable || monitor.isProvisionallyDown) && !status.NeedsRebuild && !health.GetIsDiskFull() && !health.GetIsStopping() &&
 		(!status.IsDegraded || health.GetIsDiskStalled())
+	status.HasFailedRecently = d.now < monitor.primaryBackoffEndTime
 	status.Rank = d.computeRank(monitor, status)
 	status.AcceptsPrimaries = status.Rank == RankEligible
 	if status == previous {

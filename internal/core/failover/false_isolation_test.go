@@ -47,45 +47,58 @@ func TestReplicasThatAnswerPingsDoNotMakeTheirPrimaryIsolated(t *testing.T) {
 	}
 }
 
-func TestRemovalRequestsAloneRevealIsolationBeforeFinalization(t *testing.T) {
-	h := newHarness(t, defaultOptions, 3, 3, 1)
-	h.state = clustertest.BuildUnfinalizedCluster(3, 3)
+// newUnfinalizedHarness is newHarness with three racks at cluster.PreviousVersion.
+func newUnfinalizedHarness(t *testing.T, nodeCount int, shardCount uint32) *harness {
+	h := newHarness(t, defaultOptions, nodeCount, 3, 1)
+	h.state = clustertest.BuildUnfinalizedCluster(nodeCount, 3)
 	h.electLeader()
 	h.connectNodes(h.nodeList...)
-	h.submitChange(clustertest.BuildIndexCreation("scans", 1, 2))
+	h.submitChange(clustertest.BuildIndexCreation("scans", shardCount, 2))
 	h.runFor(2 * time.Second)
+	return h
+}
+
+func TestRemovalRequestsAloneRevealIsolationBeforeFinalization(t *testing.T) {
+	h := newUnfinalizedHarness(t, 3, 1)
 	members := h.listMemberNodes()
 	h.requestRemovalWithoutSilence(members[1:]...)
 	h.runUntil(200*time.Millisecond, "a replica leads", func() bool { return h.getPrimaryNode() != members[0] })
 }
 
-// Beside a lost rack the node stays up, and its peers exceed the primary limit without it.
+// Beside a lost rack the node stays up, and its peers exceed the primary limit without it. No log copy replaces it:
+// three nodes have no room for one, and an unfinalized cluster has none.
 func TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls(t *testing.T) {
-	for _, stallIntervalCount := range []int{3, 10} {
-		h := newHarnessWithLostRack(t)
-		stalled := h.listRack("rack0")[0]
-		h.reportLateLinks(stalled, 0)
-		returnedCount := 0
-		for elapsedCount := range 150 {
-			if stalled.health = nil; elapsedCount%stallIntervalCount == 0 {
-				stalled.health = &protocol.NodeHealth{IsDiskStalled: true}
-			}
-			previousCount := h.countPrimaries(stalled.id)
+	for _, test := range []struct {
+		h           *harness
+		stallPeriod time.Duration
+		isSlow      bool
+	}{
+		{newHarness(t, defaultOptions, 3, 3, 30), 2 * time.Second, false},
+		{newUnfinalizedHarness(t, 9, 90), 600 * time.Millisecond, true},
+	} {
+		h, stalled, returnCount := test.h, test.h.listRack("rack0")[0], 0
+		setSilent(true, h.listRack("rack2")...)
+		h.runFor(5 * time.Second)
+		if h.reportLateLinks(stalled, 0); (h.state.Nodes[stalled.id].Slowness != nil) != test.isSlow {
+			t.Fatalf("node={%v}, expected isSlow=%t", h.state.Nodes[stalled.id], test.isSlow)
+		}
+		const step = 200 * time.Millisecond
+		for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += step {
+			stalled.health = &protocol.NodeHealth{IsDiskStalled: elapsed%test.stallPeriod == 0}
 			h.reportLinks(func(node, peer *modelNode) uint32 {
 				if node == stalled || peer == stalled {
 					return 500_000
 				}
 				return 1000
 			})
-			h.runFor(200 * time.Millisecond)
-			if h.countPrimaries(stalled.id) > previousCount {
-				returnedCount++
+			previousCount := h.countPrimaries(stalled.id)
+			if h.runFor(step); h.countPrimaries(stalled.id) > previousCount {
+				returnCount++
 			}
 		}
-		if returnedCount > 1 {
-			t.Errorf("stallIntervalCount=%d: primaries returned in %d intervals, expected at most 1", stallIntervalCount, returnedCount)
+		if returnCount > 1 {
+			t.Errorf("isSlow=%t: primaries returned in %d steps, expected at most 1", test.isSlow, returnCount)
 		}
-		stalled.health = nil
 		h.runUntil(time.Minute, "the node leads again", func() bool { return h.countPrimaries(stalled.id) > 0 })
 	}
 }

@@ -43,6 +43,7 @@ func TestPrimaryWithAcknowledgementsIsNotIsolated(t *testing.T) {
 		for shard := range h.state.IterateShards {
 			for _, member := range shard.InSync {
 				if shard.GetPrimary().NodeId == saturated.id && member.NodeId != saturated.id {
+					message.SilentNodeIds = append(message.SilentNodeIds, member.NodeId)
 					message.Changes = append(message.Changes, &protocol.ShardChange{
 						ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, PrimaryTerm: shard.PrimaryTerm, Removals: []protocol.CopyID{member.Id},
 					})

@@ -227,7 +227,8 @@ func (p *Planner) canSucceedPrimary(shard *protocol.Shard, member *protocol.Copy
 	node := p.nodes[member.NodeId]
 	entry := p.shards[shard.Id]
 	isEligible := node.condition.AcceptsPrimaries || node.canCatchUp() && entry.primary.condition.IsDiskFull ||
-		node.condition.IsSlow && node.condition.IsHealthy && entry.primary != nil && p.isAbovePrimaryLimit(entry.index, entry.primary, 0)
+		node.condition.IsSlow && node.condition.IsHealthy && !node.condition.HasFailedRecently &&
+			entry.primary != nil && p.isAbovePrimaryLimit(entry.index, entry.primary, 0)
 	return member.Id != shard.PrimaryCopyId && p.state.IsCopyStarted(member) && isEligible && !node.record.IsDraining &&
 		!p.state.IsCopySubstituted(shard, member.NodeId)
 }

@@ -30,6 +30,8 @@ type NodeCondition struct {
 	IsHealthy bool
 	// AcceptsPrimaries is false while the node is unhealthy or has failed recently.
 	AcceptsPrimaries bool
+	// HasFailedRecently means that the node gets no primaries even from a node above the primary limit.
+	HasFailedRecently bool
 	// IsSlow means that the node gets a new copy only if no other node can.
 	IsSlow bool
 	// ShedLevel, up to MaxShedLevel, lowers the node's share of the primaries.
