@@ -30,3 +30,26 @@ A removal request says that a replica made no progress. Isolation is a claim abo
 | **A new report of the peers that answer no ping on any path** | Chosen. A removal request or a blocked recovery counts only with it |
 
 Nodes of 0.4.0 do not send that report, so the earlier rule applies until `finalize-upgrade`. The cost: a node whose connections are refused, not dropped, is called isolated after 0.3 s instead of at once.
+
+## The backoff
+
+A stall that begins after the node's backoff has ended now counts as a failure, even if the node stays up. Further stalls during the backoff only extend it, so one episode does not cost a node its primaries for 40 s.
+A slow node in its backoff gets no primaries. The cost is that the other nodes exceed the primary limit meanwhile, as they would with that node down.
+
+## Each change by itself
+
+These are single runs of the reproduction on a busy machine, so only the counts mean much.
+
+| Variant | Nodes called isolated | Promotions | Handoffs | Longest wait, s |
+|---|---|---|---|---|
+| Before | A healthy one, in both runs | 571, 553 | 1,115, 1,191 | 2.5, 2.5 |
+| With the report of silent peers | None | 617 | 1,033 | 2.5 |
+| And with log copies for slow members | None | 645 | 1,174 | 2.5 |
+| And with the backoff | None | 188, 182 | 372, 391 | 1.7, 1.7 |
+
+The remaining promotions are each node's first three stalls, while its backoff is still shorter than the time between two episodes. The logs of the run on 24 nodes cannot show how its promotions divide between the two causes.
+
+[Removals on saturated links](bugs/saturated-link-removes-copies.md) are not of this family: they come from a primary's own timeout, not from a verdict of the leader. They did not occur in 18 starts of that bug's uploads, and it stays open.
+
+**Tests.** `TestReplicasThatAnswerPingsDoNotMakeTheirPrimaryIsolated` and `TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls` fail without their fixes.
+The isolated nodes of the older tests now also report their silent peers, as a real one does. Their assertions are unchanged.

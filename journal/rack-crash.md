@@ -75,3 +75,18 @@ Spreading the burst meets the figure, which confirms its cause. It was rejected:
 ## Without batching
 
 With `--controller-flag=--disable-batching`, `78394fe` took 915 entries instead of 4 to 7. The longest wait was 554, 731 and 555 ms instead of 160, 117 and 147, and the unaffected p99 ratio 4.5, 5.2 and 5.5.
+
+## With one round trip and one sync
+
+`benchmarks/rack-failures.sh` ran three times on an idle 32-core virtual machine: 30 nodes in ten racks, 3,000 shards, 8,000 connections and 12,100 requests/s. No run lost a write or declared a healthy node down.
+
+| Milliseconds after the fault | The last process has exited | The last node is down | The last promotion | Longest wait | Target |
+|---|---|---|---|---|---|
+| Crash | 15, 21, 16 | 52, 51, 53 | 52, 51, 53 | 87, 74, 80 | 100 |
+| Crash, through gateways | 9, 11, 12 | 46, 47, 42 | 46, 47, 42 | 75, 74, 68 | 100 |
+| Silence, clients of surviving nodes | | 123, 114, 113 | 143, 131, 132 | 171, 156, 158 | 250 |
+| Silence, through gateways | | 113, 118, 111 | 127, 138, 126 | 152, 164, 150 | 250 |
+
+Detection is the largest part of both. After the last exit, a crash needs the 20 ms in which a session may reconnect, and a scan. A silent rack needs 40 ms for a suspicion and 60 ms for the probe.
+Those timeouts keep a reset connection or a short pause from evicting a rack, and every run met its target, so they were not shortened. The last 25 ms are the commit, the delta and the retries.
+A client that is connected to a silent node waits for its own timeout of 500 ms, once for each silent node that it tries, which was up to 1,519 ms. No server can shorten that.

@@ -44,4 +44,4 @@ The log does not name each addition's shard, and additions were frequent, so tha
 
 **Promotions without a node down remain.** For 5,389 of 7,871 promotions, the old primary's node was not declared down within 3 s. They came in 54 bursts, on 14 nodes.
 Some followed removals on that node itself, as a stalled disk would cause. Others followed removals on five or more of its peers, which is the evidence of isolation.
-So saturated primaries are probably still taken for isolated ones. The leader does not log why a node is degraded, and no small run reproduced it reliably.
+So saturated primaries are probably still taken for isolated ones. The leader does not log why a node is degraded, and no small run reproduced it reliably. [A later one found two causes](../false-isolation.md).
