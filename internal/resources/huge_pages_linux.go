@@ -5,54 +5,67 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"syncset/internal/timeutil"
 )
 
 const (
 	hugePageSize = 2 << 20
-	// collapseBatchSize bounds the memory of one system call, which copies it in about 10 ms.
-	collapseBatchSize = 16 * hugePageSize
-	// A pass follows the previous one after collapseInterval, or after collapseDelayFactor times its duration if that is longer.
-	collapseInterval    = time.Second
-	collapseDelayFactor = 20
-	// A process that uses fewer cores than minCollapseCoreUsage would gain less than a pass costs.
+	// collapseInterval separates the searches for ranges to collapse.
+	collapseInterval = time.Second
+	// The kernel blocks the process's page faults while it copies a huge page, so each is followed by a delay of
+	// collapseDelayFactor times its duration.
+	collapseDelayFactor = 15
+	// A process that uses fewer cores than minCollapseCoreUsage would gain less than the copies cost.
 	minCollapseCoreUsage = 0.25
 )
 
-// CollapseHugePages moves the memory of a busy process to huge pages until ctx ends, which saves it about a tenth of its CPU time.
-// It acts only if the system provides them on request. Unlike MADV_HUGEPAGE, it adds no resident memory, and no page fault
-// waits for the kernel's compaction. See journal/cpu-time.md.
+// CollapseHugePages moves the memory of a busy process to huge pages until ctx ends, which saves address translations.
+// It acts only if the system provides them on request, and needs Linux 6.7. Unlike MADV_HUGEPAGE, it adds no resident memory,
+// and no page fault waits for the kernel's compaction. See journal/cpu-time.md.
 func CollapseHugePages(ctx context.Context) {
 	if !areHugePagesOptional() {
 		return
 	}
-	for delay := collapseInterval; ; {
-		previousCPUTime := getCPUTime()
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
-		if (getCPUTime() - previousCPUTime).Seconds() < minCollapseCoreUsage*delay.Seconds() {
+	for cpuTime := getCPUTime(); timeutil.SleepFor(ctx, collapseInterval); cpuTime = getCPUTime() {
+		if (getCPUTime() - cpuTime).Seconds() < minCollapseCoreUsage*collapseInterval.Seconds() {
 			continue
 		}
 		startTime := time.Now()
-		collapseAnonymousMappings(ctx)
-		delay = min(max(collapseInterval, collapseDelayFactor*time.Since(startTime)), time.Minute)
+		addresses, err := listCollapsibleAddresses()
+		if errors.Is(err, unix.ENOTTY) {
+			return
+		}
+		timeutil.SleepFor(ctx, collapseDelayFactor*time.Since(startTime))
+		collapseAddresses(ctx, addresses)
 	}
 }
 
-// areHugePagesOptional is false if the kernel uses them by itself, if the operator has disabled them, and if it lacks MADV_COLLAPSE.
+// collapseAddresses ends after collapseInterval, because the runtime may have released pages since the search.
+func collapseAddresses(ctx context.Context, addresses []uintptr) {
+	ctx, cancel := context.WithTimeout(ctx, collapseInterval)
+	defer cancel()
+	for _, address := range addresses {
+		startTime := time.Now()
+		_ = collapseHugePage(address) // The small pages stay valid.
+		if !timeutil.SleepFor(ctx, collapseDelayFactor*time.Since(startTime)) {
+			return
+		}
+	}
+}
+
+// areHugePagesOptional is false if the kernel uses them by itself, or if the operator has disabled them.
 func areHugePagesOptional() bool {
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	size, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size")
-	return bytes.Contains(mode, []byte("[madvise]")) && string(size) == "2097152\n" && collapseRange(0, 0) == nil
+	return bytes.Contains(mode, []byte("[madvise]")) && string(size) == "2097152\n"
 }
 
 func getCPUTime() time.Duration {
@@ -61,50 +74,79 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// collapseAnonymousMappings ends early if the kernel has no huge page left.
-func collapseAnonymousMappings(ctx context.Context) {
-	process, err := procfs.Self()
-	if err != nil {
-		return
-	}
-	mappings, _ := process.ProcMaps() // Without them there is nothing to collapse.
-	defer ReserveThread()()
-	for _, mapping := range mappings {
-		if mapping.Inode != 0 || !mapping.Perms.Write {
-			continue
-		}
-		start, end := (mapping.StartAddr+hugePageSize-1)&^(hugePageSize-1), mapping.EndAddr&^(hugePageSize-1)
-		for ; start < end; start += collapseBatchSize {
-			if ctx.Err() != nil || errors.Is(collapseResidentRanges(start, min(end-start, collapseBatchSize)), unix.ENOMEM) {
-				return
-			}
-		}
-	}
-}
-
-// collapseResidentRanges skips each huge page of which a part is not resident. start and size are multiples of hugePageSize.
-func collapseResidentRanges(start, size uintptr) (err error) {
-	states := make([]byte, int(size)/os.Getpagesize())
-	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, start, size, uintptr(unsafe.Pointer(&states[0]))); errno != 0 {
-		return nil // The range has been unmapped.
-	}
-	end := start
-	for pageStates := range slices.Chunk(states, hugePageSize/os.Getpagesize()) {
-		if slices.ContainsFunc(pageStates, func(state byte) bool { return state&1 == 0 }) {
-			if end > start {
-				err = errors.Join(err, collapseRange(start, end-start))
-			}
-			start = end + hugePageSize
-		}
-		end += hugePageSize
-	}
-	return errors.Join(err, collapseRange(start, end-start))
-}
-
-// collapseRange changes no byte of the range, and costs little for the parts that are huge pages already.
-func collapseRange(start, size uintptr) error {
-	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, size, unix.MADV_COLLAPSE); errno != 0 {
+// collapseHugePage changes no byte of the memory.
+func collapseHugePage(address uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageSize, unix.MADV_COLLAPSE); errno != 0 {
 		return errno
 	}
 	return nil
+}
+
+// listCollapsibleAddresses returns the start of each aligned range of hugePageSize that consists of resident small anonymous pages.
+func listCollapsibleAddresses() (addresses []uintptr, err error) {
+	process, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	mappings, err := process.ProcMaps()
+	if err != nil {
+		return nil, err
+	}
+	pageMap, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		return nil, err
+	}
+	defer pageMap.Close()
+	for _, mapping := range mappings {
+		if mapping.Inode == 0 && mapping.Perms.Write && mapping.EndAddr-mapping.StartAddr >= hugePageSize {
+			if addresses, err = appendCollapsibleAddresses(addresses, pageMap, uint64(mapping.StartAddr), uint64(mapping.EndAddr)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return addresses, nil
+}
+
+// These are from linux/fs.h.
+const (
+	pagemapScan   = 0xc0606610
+	pageIsPresent = 1 << 3
+	pageIsZero    = 1 << 5
+	pageIsHuge    = 1 << 6
+)
+
+// pageScan is struct pm_scan_arg.
+type pageScan struct {
+	size, flags, start, end, walkEnd, regions, regionCount, maxPageCount uint64
+	invertedMask, requiredMask, anyOfMask, returnMask                    uint64
+}
+
+// pageRegion is struct page_region.
+type pageRegion struct{ start, end, categories uint64 }
+
+func appendCollapsibleAddresses(addresses []uintptr, pageMap *os.File, start, end uint64) ([]uintptr, error) {
+	// maxScanSize bounds the time for which one system call holds the lock of the address space.
+	const maxScanSize = 32 * hugePageSize
+	regions := new([256]pageRegion)
+	var pinner runtime.Pinner
+	pinner.Pin(regions) // The kernel gets its address as a number.
+	defer pinner.Unpin()
+	for start < end {
+		scan := pageScan{
+			size: uint64(unsafe.Sizeof(pageScan{})), start: start, end: min(end, start&^(hugePageSize-1)+maxScanSize),
+			regions: uint64(uintptr(unsafe.Pointer(regions))), regionCount: uint64(len(regions)),
+			invertedMask: pageIsZero | pageIsHuge, requiredMask: pageIsPresent | pageIsZero | pageIsHuge,
+		}
+		regionCount, _, errno := unix.Syscall(unix.SYS_IOCTL, pageMap.Fd(), pagemapScan, uintptr(unsafe.Pointer(&scan)))
+		if errno != 0 {
+			return nil, errno
+		}
+		for _, region := range regions[:regionCount] {
+			for address := (region.start + hugePageSize - 1) &^ (hugePageSize - 1); address+hugePageSize <= region.end; address += hugePageSize {
+				addresses = append(addresses, uintptr(address))
+			}
+		}
+		start = scan.walkEnd
+	}
+	return addresses, nil
 }

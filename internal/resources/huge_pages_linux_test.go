@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -52,10 +53,24 @@ func TestOnlyResidentRangesBecomeHugePages(t *testing.T) {
 	copy(memory[3*hugePageSize:], written[:hugePageSize])
 	residentSize := getMappingSize(t, start, "Rss")
 
-	if err := collapseResidentRanges(start, size); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EAGAIN) {
-		t.Skipf("the kernel has no huge page available: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
+	listOwnAddresses := func() []uintptr {
+		addresses, err := listCollapsibleAddresses()
+		if errors.Is(err, unix.ENOTTY) {
+			t.Skip("the kernel lacks PAGEMAP_SCAN")
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		return slices.DeleteFunc(addresses, func(address uintptr) bool { return address < start || address >= start+size })
+	}
+	for _, address := range listOwnAddresses() {
+		if err := collapseHugePage(address); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EAGAIN) {
+			t.Skipf("the kernel has no huge page available: %v", err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if addresses := listOwnAddresses(); len(addresses) > 0 {
+		t.Errorf("addresses=%x remain to be collapsed, expected none", addresses)
 	}
 	if hugeSize := getMappingSize(t, start, "AnonHugePages"); hugeSize != 3*hugePageSize {
 		t.Errorf("hugeSize=%d, expected %d", hugeSize, 3*hugePageSize)
