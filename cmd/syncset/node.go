@@ -24,7 +24,6 @@ import (
 	"syncset/internal/frontend"
 	"syncset/internal/metrics"
 	"syncset/internal/node"
-	"syncset/internal/resources"
 )
 
 // shutdownStepTimeout bounds each of draining the HTTP server and handing off the node's roles.
@@ -135,7 +134,6 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 		defer runtime.KeepAlive(ballast)
 		debug.SetMemoryLimit(options.GetGoMemoryLimit() + int64(len(ballast)))
 	}
-	go resources.CollapseHugePages(ctx)
 	running, err := start(options)
 	if err != nil {
 		return err
