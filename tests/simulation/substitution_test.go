@@ -229,3 +229,62 @@ func TestStalledNodeStaysDownWhileOtherNodesStall(t *testing.T) {
 		}
 	})
 }
+
+func TestSubstitutionOutlastsTheLeader(t *testing.T) {
+	runSubstitutionTest(t, time.Minute, func(s *substitutionTest) {
+		s.stallDisk(s.nodes[0], 0, time.Second)
+		s.measureLongestWait(2 * time.Second)
+		s.stopMachine(s.findLeader().controller.machine, false)
+		s.stallDisk(s.nodes[0], 3*time.Second, time.Second)
+		s.requireLongestWait(5*time.Second, fastWriteLatency)
+	})
+}
+
+func TestSlowMemberReturnsIfTheLogCopySharesTheRackOfThePrimary(t *testing.T) {
+	runSubstitutionTest(t, time.Minute, func(s *substitutionTest) {
+		s.stallDisk(s.nodes[0], 0, time.Second)
+		s.measureLongestWait(2 * time.Second)
+		// The base copies on node a succeed the primaries on node b, and have their log copies in their own rack.
+		s.allowsSharedRack = true
+		s.stallDisk(s.nodes[1], 0, 2*time.Second)
+		s.requireLongestWait(3*time.Second, time.Second)
+		s.allowsSharedRack = false
+		s.measureLongestWait(2 * time.Second)
+		s.requireNoRebuild()
+	})
+}
+
+func TestMemberThatCannotCatchUpIsRebuiltEvenWithoutSpareCapacity(t *testing.T) {
+	runSubstitutionTest(t, 5*time.Second, func(s *substitutionTest) {
+		// Two slow nodes are too many for their rack to rebuild them after the rebuild delay.
+		s.stallDisk(s.nodes[0], 0, time.Hour)
+		s.stallDisk(s.nodes[3], 0, time.Hour)
+		s.measureLongestWait(3 * time.Second)
+		for range 23 {
+			s.runFor(4800 * time.Millisecond)
+			s.requireLongestWait(200*time.Millisecond, fastWriteLatency)
+		}
+		s.requireNoRebuild()
+		s.requireLongestWait(10*time.Second, fastWriteLatency)
+		s.requireNoLogCopy()
+	})
+}
+
+func TestAtMostAQuarterOfTheNodesAreSubstituted(t *testing.T) {
+	runSlowNodeTest(t, func(o *options) { o.nodeCount, o.shardCount, o.replicaCount = 12, 48, 1 }, func(s *slowNodeTest) {
+		for _, index := range []int{0, 1, 2, 3, 4} {
+			s.nodes[index].syncDelay = slowSyncDelay
+			s.measureLongestWait(2 * time.Second)
+		}
+		s.measureLongestWait(3 * time.Second)
+		slowCount, substitutedCount := 0, 0
+		for _, n := range s.nodes {
+			if slowness := s.getSlowness(n); slowness != nil {
+				slowCount, substitutedCount = slowCount+1, substitutedCount+min(1, len(slowness.SubstitutedShardIds))
+			}
+		}
+		if slowCount <= 3 || substitutedCount != 3 {
+			t.Errorf("slowCount=%d and substitutedCount=%d, expected more than 3 and 3", slowCount, substitutedCount)
+		}
+	})
+}

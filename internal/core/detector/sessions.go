@@ -51,6 +51,7 @@ func (d *Detector) updateMonitor(record *protocol.Node) {
 		monitor.slowness = slownessHistory{verdict: record.Slowness, verdictTime: d.now, lastSlowTime: d.now}
 		if record.Slowness != nil {
 			monitor.slowness.shedding.increaseLevel(d.now, placement.MaxShedLevel)
+			monitor.slowness.substitution.isActive = len(record.Slowness.SubstitutedShardIds) > 0
 		}
 		d.latencies.deleteNode(record.Id)
 		if monitor.Record != nil {

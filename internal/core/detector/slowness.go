@@ -78,9 +78,6 @@ func (d *Detector) reviewSlowness() {
 	}
 	var suspects []*NodeMonitor
 	for _, monitor := range d.monitorList {
-		if monitor.slowness.verdict == nil {
-			d.reviewStall(monitor)
-		}
 		if monitor.slowness.verdict != nil {
 			d.reviewSlowNode(monitor)
 			continue
@@ -251,7 +248,6 @@ func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 	h.needsRebuild = h.needsRebuild || isOverdue && d.canReplaceSlowNodes(monitor.Record.Rack)
 	verdict := proto.CloneOf(h.verdict)
 	verdict.ExcludesCopies = verdict.ExcludesCopies || d.now-h.verdictTime >= handoffPeriod && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule)
-	verdict.ExcludesCopies = verdict.ExcludesCopies || monitor.isStalled()
 	verdict.SubstitutedShardIds = d.reviewSubstitution(monitor, verdict.ExcludesCopies)
 	verdict.RetainedShardIds, h.isUnneeded = nil, true
 	for _, id := range d.planner.ListShardsOnNode(monitor.Record.Id) {

@@ -136,7 +136,6 @@ func (d *Detector) resetBackoff(monitor *NodeMonitor) {
 func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	previous, health := monitor.Status, monitor.Health
 	status := Status{IsHandoffDelayed: d.now < monitor.handoffRetryTime}
-	status.IsSlow, status.ShedLevel = monitor.slowness.verdict != nil, monitor.slowness.shedding.level
 	// A process that is short of CPU time, or was paused, measures long fsyncs on a healthy disk.
 	isDiskStalled := health.GetIsDiskStalled() && (previous.IsDegraded || getSchedulingDelay(health) < d.options.FailureTimeout/6)
 	if !monitor.hasSymptom {
@@ -149,7 +148,11 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if !monitor.isReachable || isStalled {
 		d.resetBackoff(monitor)
 	}
-	isSubstituted := len(monitor.slowness.verdict.GetSubstitutedShardIds()) > 0
+	if previous.IsUp && isStalled && health.GetIsDiskStalled() {
+		d.reviewStall(monitor)
+	}
+	status.IsSlow, status.ShedLevel = monitor.slowness.verdict != nil, monitor.slowness.shedding.level
+	isSubstituted := monitor.isSubstituted()
 	switch {
 	case !monitor.isReachable || d.hasStopped(monitor):
 	case previous.IsUp:

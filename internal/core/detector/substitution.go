@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/core/protocol"
 )
 
@@ -33,19 +35,26 @@ type substitution struct {
 	logStartTimes map[protocol.ShardID]time.Duration
 }
 
-func (m *NodeMonitor) isStalled() bool {
-	return m.Status.IsDegraded && m.Health.GetIsDiskStalled()
+// isSubstituted is also true while the node's base copies are being added back.
+func (m *NodeMonitor) isSubstituted() bool {
+	return len(m.slowness.verdict.GetSubstitutedShardIds())+len(m.slowness.substitution.logStartTimes) > 0
 }
 
-// reviewStall gives a verdict to a node that stays up despite its stalled disk, if log copies can replace it.
+// reviewStall makes a node with a stalled disk slow instead of down, if log copies can replace it in a shard that needs it.
 // Its probation then keeps the next stall from delaying writes.
 func (d *Detector) reviewStall(monitor *NodeMonitor) {
-	if monitor.Status.IsUp && monitor.isStalled() && d.now-d.lastCommonSymptomTime >= d.options.FailureTimeout &&
-		d.hasSubstitutableShard(monitor) && d.admitSubstitution(monitor) && d.admitSlowNode(monitor, true) {
+	h := &monitor.slowness
+	if h.substitution.isActive || d.now-d.lastCommonSymptomTime < d.options.FailureTimeout || !d.hasSubstitutableShard(monitor) ||
+		!d.admitSubstitution(monitor) || h.verdict == nil && !d.admitSlowNode(monitor, true) {
+		return
+	}
+	if h.verdict == nil {
 		d.startVerdict(monitor, &protocol.Slowness{
-			ExcludesCopies: true, SyncLatencyUs: uint32(d.options.FailureTimeout.Microseconds()), BaselineLatencyUs: uint32(d.latencies.baseline.Microseconds()),
+			SyncLatencyUs: uint32(d.options.FailureTimeout.Microseconds()), BaselineLatencyUs: uint32(d.latencies.baseline.Microseconds()),
 		})
 	}
+	h.verdict, h.lastSlowTime, h.substitution.isActive = proto.CloneOf(h.verdict), d.now, true
+	h.verdict.ExcludesCopies, h.verdict.SubstitutedShardIds = true, d.reviewSubstitution(monitor, true)
 }
 
 // reviewSubstitution returns the value of Slowness.SubstitutedShardIds.
@@ -87,7 +96,7 @@ func (d *Detector) reviewFault(monitor *NodeMonitor) bool {
 	isLate := d.findLateAcknowledgements(monitor, substitutionRule).satisfiesRule(substitutionRule)
 	isRelieved := primaryCount == 0 || primaryCount <= s.minPrimaryCount*5/4+1 && d.now-monitor.slowness.verdictTime >= handoffPeriod
 	s.isFaulty = s.isFaulty || isLate && isRelieved
-	return monitor.isStalled() || isLate && s.isFaulty
+	return isLate && s.isFaulty
 }
 
 func (d *Detector) hasSubstitutableShard(monitor *NodeMonitor) bool {
@@ -95,8 +104,8 @@ func (d *Detector) hasSubstitutableShard(monitor *NodeMonitor) bool {
 }
 
 // canSubstitute reports whether the shard needs the node's complete copy for min_in_sync_copies, and a log copy can replace it.
-// The copy is needed as a member if another member is about to leave, if the log copy is slow too, or if a new member would
-// otherwise release the log copy and leave all members in one rack.
+// The copy is needed as a member if another member is about to leave, if the log copy is slow too, or if the other members
+// are in one rack, or would be once a new member has released the log copy.
 func (d *Detector) canSubstitute(shard *protocol.Shard, monitor *NodeMonitor) bool {
 	id := monitor.Record.Id
 	completeCount := 0
@@ -111,6 +120,9 @@ func (d *Detector) canSubstitute(shard *protocol.Shard, monitor *NodeMonitor) bo
 				return false
 			}
 		}
+	}
+	if shard.UsesLogCopies() && d.state.NeedsRackOfNode(shard, id, func(member *protocol.Copy) bool { return member.NodeId != id }) {
+		return false
 	}
 	return completeCount > 0 && completeCount < int(shard.MinInSyncCopies) && d.planner.CanSubstituteLogCopies(shard, id)
 }
