@@ -179,6 +179,7 @@ func generateTuning(random *rand.Rand) tuning {
 	return tuning{
 		Tuning: storage.Tuning{
 			Limits: generateLimits(random), MergeRunCount: choose(2, 8), MaxMergeCount: choose(2, 4),
+			SmallRunSize: uint64(choose(1<<10, 1<<20)), SmallMergeRunCount: choose(8, 16),
 			MinRunSize: uint64(choose(1<<10, 64<<10)), LargeRunSize: uint64(choose(64<<10, 8<<20)),
 			MergeRate: float64(choose(256<<20, 4<<30)), MergeStepSize: choose(1<<10, 256<<10), SampleKeyCount: choose(64, 128),
 			MinDeletionRate: float64(choose(256<<20, 4<<30)), RetryInterval: time.Duration(choose(1, 10)) * time.Millisecond,

@@ -11,7 +11,11 @@ type Tuning struct {
 	table.Limits
 	// MergeRunCount runs of similar size are merged. journal/partitions.md compares other counts.
 	MergeRunCount int
-	// A merge that has fallen behind has at most this multiple of MergeRunCount inputs, which bounds its memory.
+	// Runs below SmallRunSize wait until there are SmallMergeRunCount, which spares every byte one rewrite. They
+	// span little time, so few histories are in several of them. See journal/disk-bytes.md.
+	SmallRunSize       uint64
+	SmallMergeRunCount int
+	// A merge that has fallen behind has at most this multiple of those counts as inputs, which bounds its memory.
 	MaxMergeRunFactor int
 	// Runs below MinRunSize have similar sizes. A run of LargeRunSize is seldom merged again,
 	// unless its partition is closed. Both are uncompressed.
@@ -53,6 +57,7 @@ type Tuning struct {
 var DefaultTuning = Tuning{
 	Limits:        table.DefaultLimits,
 	MergeRunCount: 6, MinRunSize: 256 << 10, LargeRunSize: 512 << 20, MaxMergeCount: 3, MergeRate: 64 << 20, MergeStepSize: 256 << 10,
+	SmallRunSize: 8 << 20, SmallMergeRunCount: 16,
 	SampleKeyCount: 64, MinDeletionRate: 256 << 20, RetryInterval: time.Second, WritebackSize: 512 << 10,
 	MaxTableHashCount: 2 << 20, MaxRowSize: 32 << 10, MaxOpenTableCount: 1 << 20, MaxIdleCursorCount: 8,
 	MaxMergeRunFactor: 4, TableWriteSize: 128 << 10, SequentialReadSize: 128 << 10, RankingMissCount: 1 << 14, RowRemovalCount: 256,
