@@ -1,6 +1,7 @@
 package background
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -12,10 +13,13 @@ const (
 	// minPacedRate, in bytes per second, lets every job finish under any load.
 	minPacedRate = 16 << 20
 	pacedBurst   = 1 << 20
-	// A latency is congested above 1.5 times the baseline plus congestionMargin, and always above 1/targetDivisor of the
-	// requests' target latency. Without that bound, jobs would take the bandwidth that the limit on requests in flight has just freed.
+	// A latency is congested above 1.5 times the baseline plus congestionMargin. Under load it also is above 1/targetDivisor of
+	// the requests' target latency, unless it has never been much lower. Without that bound, jobs would take the bandwidth
+	// that the limit on requests in flight has just freed.
 	congestionMargin = 2 * time.Millisecond
 	targetDivisor    = 2
+	// Writes that add less than minLoadedRate bytes per second to the log do not queue behind each other.
+	minLoadedRate = 1 << 20
 	// A single congested sample may be a burst that jobs did not cause, so it lowers the limit less than those that
 	// follow it. Any other sample raises the limit, if jobs use half of it.
 	firstDecrease, laterDecrease, rateIncrease = 0.7, 0.5, 1.06
@@ -39,6 +43,10 @@ type pacer struct {
 	sampleTime, congestionTime time.Time
 	// baseline is the latency without jobs, or zero before the first sample.
 	baseline time.Duration
+	// unloadedLatency is the lowest latency under load, or the baseline before that load if it is lower. It is zero while unknown.
+	unloadedLatency time.Duration
+	// logSize is that of the last sample.
+	logSize uint64
 }
 
 var processPacer = newPacer()
@@ -48,9 +56,11 @@ func newPacer() *pacer {
 }
 
 // ObserveWriteLatency reports a high percentile of the log syncs and replication round trips since the previous call,
-// which should be some hundred milliseconds ago. targetLatency is the latency of requests under overload.
-func ObserveWriteLatency(latency, targetLatency time.Duration) {
-	processPacer.observeLatency(time.Now(), latency, targetLatency)
+// which should be some hundred milliseconds ago. targetLatency is the latency of requests under overload, and
+// logSize counts all bytes that the process has written to its log.
+func ObserveWriteLatency(latency, targetLatency time.Duration, logSize uint64) {
+	now := time.Now()
+	processPacer.observeLatency(now, latency, targetLatency, processPacer.measureLoad(now, logSize))
 }
 
 // GetRateLimit returns the present limit in bytes per second, or positive infinity.
@@ -86,7 +96,19 @@ func (p *pacer) countBytes(now time.Time, size int) *rate.Limiter {
 	return p.limiter
 }
 
-func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Duration) {
+func (p *pacer) measureLoad(now time.Time, logSize uint64) (isLoaded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	addedSize := logSize - p.logSize
+	p.logSize = logSize
+	return float64(addedSize) >= minLoadedRate*now.Sub(p.sampleTime).Seconds()
+}
+
+func addCongestionMargin(latency time.Duration) time.Duration {
+	return latency*3/2 + congestionMargin
+}
+
+func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Duration, isLoaded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	usedRate, limit := rate.Limit(float64(p.size)/max(now.Sub(p.sampleTime), time.Millisecond).Seconds()), p.limiter.Limit()
@@ -95,8 +117,14 @@ func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Durati
 	if p.baseline == 0 {
 		p.baseline = latency
 	}
+	if !isLoaded {
+		p.unloadedLatency = p.baseline
+	} else if latency < cmp.Or(p.unloadedLatency, targetLatency) {
+		p.unloadedLatency = latency
+	}
+	maxLatency := max(targetLatency/targetDivisor, addCongestionMargin(p.unloadedLatency))
 	switch {
-	case latency > min(p.baseline*3/2+congestionMargin, targetLatency/targetDivisor):
+	case latency > min(addCongestionMargin(p.baseline), maxLatency):
 		factor := rate.Limit(firstDecrease)
 		if p.congestionTime.Equal(previousTime) {
 			factor = laterDecrease
@@ -113,5 +141,7 @@ func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Durati
 	} else if limit == minPacedRate || usedRate <= minPacedRate { // Jobs have not raised this latency.
 		p.baseline += (latency - p.baseline) / risingSampleCount
 	}
-	p.baseline = min(p.baseline, targetLatency/targetDivisor)
+	if isLoaded {
+		p.baseline = min(p.baseline, maxLatency)
+	}
 }

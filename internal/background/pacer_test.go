@@ -31,6 +31,7 @@ type modelDisk struct {
 	burstFraction float64
 	// targetLatency replaces defaultTarget.
 	targetLatency time.Duration
+	hasFewWrites  bool
 
 	now        time.Time
 	queuedSize float64
@@ -48,7 +49,7 @@ func (d *modelDisk) runPacer(p *pacer, duration time.Duration) (meanRate, slowFr
 			latency += 4 * d.baseLatency
 		}
 		p.countBytes(d.now, int(jobRate*sampleInterval.Seconds()))
-		p.observeLatency(d.now, latency, cmp.Or(d.targetLatency, defaultTarget))
+		p.observeLatency(d.now, latency, cmp.Or(d.targetLatency, defaultTarget), !d.hasFewWrites)
 		if meanRate += jobRate / sampleCount; latency > 2*d.baseLatency+4*time.Millisecond {
 			slowFraction += 1 / sampleCount
 		}
@@ -113,7 +114,7 @@ func TestOnlyJobsWithARateLimitThatAreNotUrgentArePaced(t *testing.T) {
 			job, startTime := StartJob(context.Background(), testCase.priority, testCase.limiter), time.Now()
 			defer job.Finish()
 			job.slot.slots, job.pacer = &slotSet{slotCount: 1}, newPacer()
-			job.pacer.observeLatency(startTime, time.Second, defaultTarget)
+			job.pacer.observeLatency(startTime, time.Second, defaultTarget, true)
 			if err := job.TakeStep(minPacedRate / 2); err != nil || time.Since(startTime) > 400*time.Millisecond != testCase.isPaced {
 				t.Errorf("%+v: the step took %s with err=%v", testCase, time.Since(startTime), err)
 			}
@@ -130,6 +131,31 @@ func TestDistantZonesWithARaisedTargetDoNotKeepJobsAtTheMinimum(t *testing.T) {
 	}
 }
 
+func TestSlowReplicationWithoutAQueueLeavesJobsTheirRate(t *testing.T) {
+	for _, disk := range []*modelDisk{
+		{baseLatency: 30 * time.Millisecond}, {baseLatency: 30 * time.Millisecond, hasFewWrites: true}, {baseLatency: 200 * time.Millisecond, hasFewWrites: true},
+	} {
+		disk.spareRate, disk.demand, disk.noise, disk.now = 1000*mebibyte, 100*mebibyte, 0.05, time.Now()
+		if meanRate, _ := disk.runPacer(newPacer(), time.Minute); meanRate < 0.8*disk.demand {
+			t.Errorf("baseLatency=%s and hasFewWrites=%t gave meanRate=%.0f, expected 80%% of %.0f", disk.baseLatency, disk.hasFewWrites, meanRate, disk.demand)
+		}
+	}
+}
+
+func TestLongOverloadDoesNotBecomeTheBaseline(t *testing.T) {
+	p, disk := newPacer(), &modelDisk{spareRate: 1000 * mebibyte, demand: 100 * mebibyte, now: time.Now()}
+	// A slow period with few writes must not excuse the later queue.
+	disk.baseLatency, disk.hasFewWrites = 80*time.Millisecond, true
+	disk.runPacer(p, time.Minute)
+	disk.baseLatency, disk.hasFewWrites = 3*time.Millisecond, false
+	disk.runPacer(p, time.Second)
+	disk.baseLatency = 30 * time.Millisecond
+	disk.runPacer(p, time.Second)
+	if meanRate, _ := disk.runPacer(p, time.Hour); meanRate > 1.01*minPacedRate {
+		t.Errorf("meanRate=%.0f, expected %d", meanRate, minPacedRate)
+	}
+}
+
 func TestCatchUpsDoNotStarveAJob(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const catchUpCount, duration = 125, time.Minute
@@ -138,10 +164,10 @@ func TestCatchUpsDoNotStarveAJob(t *testing.T) {
 		p := newPacer()
 		var group sync.WaitGroup
 		defer group.Wait()
-		p.observeLatency(time.Now(), time.Second, defaultTarget)
+		p.observeLatency(time.Now(), time.Second, defaultTarget, true)
 		group.Go(func() {
 			for timeutil.SleepFor(ctx, sampleInterval) {
-				p.observeLatency(time.Now(), time.Second, defaultTarget)
+				p.observeLatency(time.Now(), time.Second, defaultTarget, true)
 			}
 		})
 		for range catchUpCount {

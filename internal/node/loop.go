@@ -12,6 +12,7 @@ import (
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 	"syncset/internal/service/feedwatch"
 	"syncset/internal/transport"
 )
@@ -129,7 +130,7 @@ func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
 
 func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
 	if report := message.LatencyReport; len(report.GetPeers()) > 0 {
-		background.ObserveWriteLatency(linkmonitor.GetWriteLatency(report, l.plane.GetNodeID()), l.options.MaxQueueDelay)
+		background.ObserveWriteLatency(linkmonitor.GetWriteLatency(report, l.plane.GetNodeID()), l.options.MaxQueueDelay, resources.IOLog.GetTotalSize())
 	}
 	l.control.Send(message)
 }
