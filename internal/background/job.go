@@ -50,6 +50,8 @@ func CountJobs() int {
 type Job struct {
 	// Priority may change between steps.
 	Priority Priority
+	// Guarantee, unless nil, admits the bytes that the latency of writes does not delay. It can be shared, and may change between steps.
+	Guarantee *rate.Limiter
 
 	ctx       context.Context
 	limiter   *rate.Limiter
@@ -101,7 +103,7 @@ func (j *Job) TakeLocalStep(size int) error {
 }
 
 func (j *Job) takeSharedTokens(size int) {
-	if j.limiter != nil && j.Priority != PriorityUrgent {
+	if j.limiter != nil && j.Priority != PriorityUrgent && (j.Guarantee == nil || !j.Guarantee.AllowN(time.Now(), size)) {
 		j.takeTokens(j.pacer.countBytes(time.Now(), size), size)
 	}
 }

@@ -25,7 +25,10 @@ const (
 	firstDecrease, laterDecrease, rateIncrease = 0.7, 0.5, 1.06
 	// The baseline rises over about risingSampleCount samples, and falls over fallingSampleCount, so it is near the latency's peaks.
 	risingSampleCount, fallingSampleCount = 2, 128
-	// The limit ends after idleTimeout without a sample, or after recoveryTimeout without congestion.
+	// Under load, the limit decays to maxUnusedFactor times the rate in use or minPacedRate. So a new job starts
+	// slowly, instead of filling the disk's queue until the next sample.
+	maxUnusedFactor, unusedDecrease, maxUnusedRate = 2, 0.9, 1 << 30
+	// The limit ends after idleTimeout without a sample, or after recoveryTimeout without congestion and load.
 	idleTimeout     = time.Second
 	recoveryTimeout = 10 * time.Second
 )
@@ -45,8 +48,9 @@ type pacer struct {
 	baseline time.Duration
 	// unloadedLatency is the lowest latency under load, or the baseline before that load if it is lower. It is zero while unknown.
 	unloadedLatency time.Duration
-	// logSize is that of the last sample.
-	logSize uint64
+	// logSize is that of the last sample, in which it grew by less than minLoadedRate if isUnloaded holds.
+	logSize    uint64
+	isUnloaded bool
 }
 
 var processPacer = newPacer()
@@ -56,11 +60,14 @@ func newPacer() *pacer {
 }
 
 // ObserveWriteLatency reports a high percentile of the log syncs and replication round trips since the previous call,
-// which should be some hundred milliseconds ago. targetLatency is the latency of requests under overload, and
-// logSize counts all bytes that the process has written to its log.
-func ObserveWriteLatency(latency, targetLatency time.Duration, logSize uint64) {
-	now := time.Now()
-	processPacer.observeLatency(now, latency, targetLatency, processPacer.measureLoad(now, logSize))
+// which should be some hundred milliseconds ago. targetLatency is the latency of requests under overload.
+func ObserveWriteLatency(latency, targetLatency time.Duration) {
+	processPacer.observeLatency(time.Now(), latency, targetLatency)
+}
+
+// ObserveLogSize precedes ObserveWriteLatency. totalSize counts all bytes that the process has written to its log.
+func ObserveLogSize(totalSize uint64) {
+	processPacer.observeLogSize(time.Now(), totalSize)
 }
 
 // GetRateLimit returns the present limit in bytes per second, or positive infinity.
@@ -96,19 +103,17 @@ func (p *pacer) countBytes(now time.Time, size int) *rate.Limiter {
 	return p.limiter
 }
 
-func (p *pacer) measureLoad(now time.Time, logSize uint64) (isLoaded bool) {
+func (p *pacer) observeLogSize(now time.Time, totalSize uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	addedSize := logSize - p.logSize
-	p.logSize = logSize
-	return float64(addedSize) >= minLoadedRate*now.Sub(p.sampleTime).Seconds()
+	p.isUnloaded, p.logSize = float64(totalSize-p.logSize) < minLoadedRate*min(now.Sub(p.sampleTime), idleTimeout).Seconds(), totalSize
 }
 
 func addCongestionMargin(latency time.Duration) time.Duration {
 	return latency*3/2 + congestionMargin
 }
 
-func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Duration, isLoaded bool) {
+func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	usedRate, limit := rate.Limit(float64(p.size)/max(now.Sub(p.sampleTime), time.Millisecond).Seconds()), p.limiter.Limit()
@@ -117,12 +122,13 @@ func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Durati
 	if p.baseline == 0 {
 		p.baseline = latency
 	}
-	if !isLoaded {
+	if p.isUnloaded {
 		p.unloadedLatency = p.baseline
 	} else if latency < cmp.Or(p.unloadedLatency, targetLatency) {
 		p.unloadedLatency = latency
 	}
 	maxLatency := max(targetLatency/targetDivisor, addCongestionMargin(p.unloadedLatency))
+	usefulLimit := maxUnusedFactor * max(usedRate, minPacedRate)
 	switch {
 	case latency > min(addCongestionMargin(p.baseline), maxLatency):
 		factor := rate.Limit(firstDecrease)
@@ -131,7 +137,9 @@ func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Durati
 		}
 		p.congestionTime = now
 		p.setLimit(now, max(min(usedRate, limit)*factor, minPacedRate))
-	case now.Sub(p.congestionTime) >= recoveryTimeout:
+	case !p.isUnloaded && now.Sub(previousTime) < idleTimeout && limit > usefulLimit:
+		p.setLimit(now, max(usefulLimit, min(limit, maxUnusedRate)*unusedDecrease))
+	case p.isUnloaded && now.Sub(p.congestionTime) >= recoveryTimeout:
 		p.setLimit(now, rate.Inf)
 	case usedRate >= limit/2:
 		p.setLimit(now, limit*rateIncrease)
@@ -141,7 +149,7 @@ func (p *pacer) observeLatency(now time.Time, latency, targetLatency time.Durati
 	} else if limit == minPacedRate || usedRate <= minPacedRate { // Jobs have not raised this latency.
 		p.baseline += (latency - p.baseline) / risingSampleCount
 	}
-	if isLoaded {
+	if !p.isUnloaded {
 		p.baseline = min(p.baseline, maxLatency)
 	}
 }

@@ -35,6 +35,7 @@ type modelDisk struct {
 
 	now        time.Time
 	queuedSize float64
+	logSize    uint64
 }
 
 // runPacer returns the jobs' mean rate, and the fraction of the samples with over twice the base latency plus 4 ms.
@@ -49,7 +50,11 @@ func (d *modelDisk) runPacer(p *pacer, duration time.Duration) (meanRate, slowFr
 			latency += 4 * d.baseLatency
 		}
 		p.countBytes(d.now, int(jobRate*sampleInterval.Seconds()))
-		p.observeLatency(d.now, latency, cmp.Or(d.targetLatency, defaultTarget), !d.hasFewWrites)
+		if !d.hasFewWrites {
+			d.logSize += 10 * mebibyte
+		}
+		p.observeLogSize(d.now, d.logSize)
+		p.observeLatency(d.now, latency, cmp.Or(d.targetLatency, defaultTarget))
 		if meanRate += jobRate / sampleCount; latency > 2*d.baseLatency+4*time.Millisecond {
 			slowFraction += 1 / sampleCount
 		}
@@ -114,7 +119,7 @@ func TestOnlyJobsWithARateLimitThatAreNotUrgentArePaced(t *testing.T) {
 			job, startTime := StartJob(context.Background(), testCase.priority, testCase.limiter), time.Now()
 			defer job.Finish()
 			job.slot.slots, job.pacer = &slotSet{slotCount: 1}, newPacer()
-			job.pacer.observeLatency(startTime, time.Second, defaultTarget, true)
+			job.pacer.observeLatency(startTime, time.Second, defaultTarget)
 			if err := job.TakeStep(minPacedRate / 2); err != nil || time.Since(startTime) > 400*time.Millisecond != testCase.isPaced {
 				t.Errorf("%+v: the step took %s with err=%v", testCase, time.Since(startTime), err)
 			}
@@ -142,6 +147,17 @@ func TestSlowReplicationWithoutAQueueLeavesJobsTheirRate(t *testing.T) {
 	}
 }
 
+func TestNewJobUnderLoadDoesNotFillTheQueue(t *testing.T) {
+	p, disk := newPacer(), &modelDisk{spareRate: 100 * mebibyte, baseLatency: 3 * time.Millisecond, noise: 0.1, now: time.Now()}
+	disk.runPacer(p, time.Minute)
+	disk.demand = 500 * mebibyte
+	for range 100 {
+		if disk.runPacer(p, sampleInterval); disk.queuedSize > 8*mebibyte {
+			t.Fatalf("queuedSize=%.0f, expected at most 8 MiB", disk.queuedSize)
+		}
+	}
+}
+
 func TestLongOverloadDoesNotBecomeTheBaseline(t *testing.T) {
 	p, disk := newPacer(), &modelDisk{spareRate: 1000 * mebibyte, demand: 100 * mebibyte, now: time.Now()}
 	// A slow period with few writes must not excuse the later queue.
@@ -164,10 +180,10 @@ func TestCatchUpsDoNotStarveAJob(t *testing.T) {
 		p := newPacer()
 		var group sync.WaitGroup
 		defer group.Wait()
-		p.observeLatency(time.Now(), time.Second, defaultTarget, true)
+		p.observeLatency(time.Now(), time.Second, defaultTarget)
 		group.Go(func() {
 			for timeutil.SleepFor(ctx, sampleInterval) {
-				p.observeLatency(time.Now(), time.Second, defaultTarget, true)
+				p.observeLatency(time.Now(), time.Second, defaultTarget)
 			}
 		})
 		for range catchUpCount {

@@ -129,6 +129,13 @@ func (s *storage) isRebuildUrgent(target protocol.CopyID) bool {
 	return shard != nil && state.CountStartedCopies(shard) < int(shard.MinInSyncCopies)
 }
 
+// isRebuildRepair reports whether the shard of target has fewer started copies than its index requires.
+func (s *storage) isRebuildRepair(target protocol.CopyID) bool {
+	state := s.states.GetState()
+	shard := findShardOfCopy(state, target)
+	return shard != nil && state.CountStartedCopies(shard) < int(shard.TargetCopyCount)
+}
+
 // findShardOfCopy returns nil if no shard lists copyID.
 func findShardOfCopy(state *cluster.State, copyID protocol.CopyID) *protocol.Shard {
 	for shard := range state.IterateShards {

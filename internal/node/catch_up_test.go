@@ -130,6 +130,20 @@ func requireErasureOnlyAfter(t *testing.T, next *protocol.Shard) {
 	})
 }
 
+func TestRebuildIsARepairUnlessItMovesACopy(t *testing.T) {
+	for targetCopyCount, expected := range map[uint32]bool{2: false, 3: true} {
+		s := newTestStorage(t, nil)
+		s.states.publishState(cluster.BuildState(&protocol.StateDelta{
+			Nodes: []*protocol.Node{{Id: 1, Incarnation: 1, IsAlive: true}, {Id: 2, Incarnation: 1, IsAlive: true}},
+			Shards: []*protocol.Shard{{Id: 1, TargetCopyCount: targetCopyCount, Recovering: []*protocol.Copy{{Id: 3, NodeId: 3}},
+				InSync: []*protocol.Copy{{Id: 1, NodeId: 1, VerifiedIncarnation: 1}, {Id: 2, NodeId: 2, VerifiedIncarnation: 1}}}},
+		}))
+		if isRepair := s.isRebuildRepair(3); isRepair != expected {
+			t.Errorf("targetCopyCount=%d gave isRepair=%t, expected %t", targetCopyCount, isRepair, expected)
+		}
+	}
+}
+
 func TestRebuildIsUrgentOnlyWhileItsShardRefusesWrites(t *testing.T) {
 	const target = 3
 	for name, test := range map[string]struct {

@@ -130,7 +130,8 @@ func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
 
 func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
 	if report := message.LatencyReport; len(report.GetPeers()) > 0 {
-		background.ObserveWriteLatency(linkmonitor.GetWriteLatency(report, l.plane.GetNodeID()), l.options.MaxQueueDelay, resources.IOLog.GetTotalSize())
+		background.ObserveLogSize(resources.IOLog.GetTotalSize())
+		background.ObserveWriteLatency(linkmonitor.GetWriteLatency(report, l.plane.GetNodeID()), l.options.MaxQueueDelay)
 	}
 	l.control.Send(message)
 }

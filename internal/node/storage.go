@@ -108,7 +108,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, Space: &s.space,
-		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent,
+		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent, IsRepair: s.isRebuildRepair,
 		CanResume: func() bool { return s.states.GetState().HasVersion(recovery.VersionResumableTransfers) },
 	})
 	return s, recovered, nil

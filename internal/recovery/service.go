@@ -32,7 +32,11 @@ const (
 	DefaultPeerTimeout    = 10 * time.Second
 )
 
-// urgencyPollInterval is how often a transfer calls IsUrgent.
+// Repairs keep 1/repairRateDivisor of Options.BytesPerSecond, whatever the latency of writes. The copies that wait for
+// their turn fall further behind, so below the rate of their writes a node's return takes exponential time.
+const repairRateDivisor, repairBurstSize = 2, 1 << 20
+
+// urgencyPollInterval is how often a transfer calls IsUrgent and IsRepair.
 const urgencyPollInterval = 100 * time.Millisecond
 
 var (
@@ -68,6 +72,8 @@ type Options struct {
 	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
 	// IsUrgent, if set, reports whether the shard of target has fewer complete copies than its minimum.
 	IsUrgent func(target protocol.CopyID) bool
+	// IsRepair, if set, reports whether that shard has fewer than its target, so that the transfer is no move.
+	IsRepair func(target protocol.CopyID) bool
 	// CanResume, if set, reports whether all nodes have VersionResumableTransfers.
 	CanResume func() bool
 	// Space admits incoming copies.
@@ -79,13 +85,16 @@ type Options struct {
 type directionLimits struct {
 	slots, urgentSlots *semaphore.Weighted
 	throttle           *rate.Limiter
+	// repairGuarantee is the background.Job.Guarantee of repairs.
+	repairGuarantee *rate.Limiter
 }
 
 func newDirectionLimits(options *Options) directionLimits {
 	return directionLimits{
-		slots:       semaphore.NewWeighted(int64(options.MaxConcurrent)),
-		urgentSlots: semaphore.NewWeighted(int64(options.MaxConcurrent)),
-		throttle:    rate.NewLimiter(rate.Limit(options.BytesPerSecond), maxChunkSize),
+		slots:           semaphore.NewWeighted(int64(options.MaxConcurrent)),
+		urgentSlots:     semaphore.NewWeighted(int64(options.MaxConcurrent)),
+		throttle:        rate.NewLimiter(rate.Limit(options.BytesPerSecond), maxChunkSize),
+		repairGuarantee: rate.NewLimiter(rate.Limit(options.BytesPerSecond/repairRateDivisor), repairBurstSize),
 	}
 }
 
@@ -357,7 +366,14 @@ func (s *Service) acquireSlot(ctx context.Context, request offer, limits directi
 
 func (s *Service) startJob(peer *stream, request offer, limits directionLimits) {
 	peer.job = background.StartJob(peer.ctx, background.PriorityNormal, limits.throttle)
-	peer.isUrgent = func() bool { return s.isUrgent(request) }
+	peer.classifyJob = func() {
+		peer.job.Priority, peer.job.Guarantee = background.PriorityNormal, nil
+		if s.isUrgent(request) {
+			peer.job.Priority = background.PriorityUrgent
+		} else if s.options.IsRepair != nil && s.options.IsRepair(request.target) {
+			peer.job.Guarantee = limits.repairGuarantee
+		}
+	}
 }
 
 func (s *Service) cancelWhenObsolete(ctx context.Context, cancel context.CancelCauseFunc, request offer) {

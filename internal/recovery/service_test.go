@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -291,6 +292,25 @@ func TestRunningTransferFollowsItsUrgency(t *testing.T) {
 		if requireNoError(t, peer.recordLocalRead(0)); peer.job.Priority != expected {
 			t.Errorf("priority=%v with isUrgent=%t, expected %v", peer.job.Priority, isUrgent, expected)
 		}
+	}
+}
+
+func TestOnlyARepairKeepsHalfOfTheRateWhileWritesAreSlow(t *testing.T) {
+	for _, isRepair := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = 10 * time.Second
+			options := Options{BytesPerSecond: DefaultBytesPerSecond, IsRepair: func(protocol.CopyID) bool { return isRepair }}
+			service, peer, totalSize := &Service{options: options}, &stream{ctx: t.Context()}, 0
+			service.startJob(peer, offer{}, newDirectionLimits(&options))
+			defer peer.job.Finish()
+			for startTime := time.Now(); time.Since(startTime) < duration; totalSize += maxChunkSize {
+				background.ObserveWriteLatency(time.Second, time.Millisecond)
+				requireNoError(t, peer.takeStep(maxChunkSize))
+			}
+			if share := float64(totalSize) / duration.Seconds() / DefaultBytesPerSecond; isRepair && (share < 0.5 || share > 0.7) || !isRepair && share > 0.2 {
+				t.Errorf("isRepair=%t gave share=%.2f of BytesPerSecond, expected 0.5 to 0.7 for a repair and at most 0.2 for a move", isRepair, share)
+			}
+		})
 	}
 }
 

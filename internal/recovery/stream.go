@@ -85,8 +85,8 @@ type stream struct {
 	timeout    time.Duration
 	// job paces Read and Write.
 	job *background.Job
-	// isUrgent sets its priority, again from urgencyPollTime on.
-	isUrgent        func() bool
+	// classifyJob sets its priority and guarantee, again from urgencyPollTime on.
+	classifyJob     func()
 	urgencyPollTime time.Time
 	bytesSent       *atomic.Uint64
 	// checkChunk precedes the delivery of each received chunk, and may end the transfer.
@@ -199,10 +199,8 @@ func (s *stream) takeStep(size int) error {
 // updatePriority follows the urgency, because the shard can lose another copy during a transfer of hours.
 func (s *stream) updatePriority() {
 	if now := time.Now(); !now.Before(s.urgencyPollTime) {
-		s.job.Priority, s.urgencyPollTime = background.PriorityNormal, now.Add(urgencyPollInterval)
-		if s.isUrgent() {
-			s.job.Priority = background.PriorityUrgent
-		}
+		s.urgencyPollTime = now.Add(urgencyPollInterval)
+		s.classifyJob()
 	}
 }
 
