@@ -104,13 +104,13 @@ func TestSmallMergesOfAllCopiesShareOneRate(t *testing.T) {
 	e := openTestEngine(t, newTestDisk(), 0, func(options *Options) { options.MergeRate = mergeRate })
 	models := e.createCopies(copyCount)
 	var startTime time.Time
-	for range defaultTuning.SmallMergeRunCount {
+	for range defaultTuning.MergeRunCount {
 		e.writeToAll(models, runSize>>10)
 		startTime = time.Now()
 		e.flushAll(t, models)
 	}
 	e.waitUntilIdle(t)
-	expected := time.Duration(copyCount*runSize*defaultTuning.SmallMergeRunCount) * time.Second / mergeRate / 2
+	expected := time.Duration(copyCount*runSize*defaultTuning.MergeRunCount) * time.Second / mergeRate / 2
 	if elapsed := time.Since(startTime); elapsed < expected {
 		t.Errorf("the merges of %d copies took %s at MergeRate=%d, expected at least %s", copyCount, elapsed, mergeRate, expected)
 	}

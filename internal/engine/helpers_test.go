@@ -83,6 +83,7 @@ func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64, configure ..
 		OnFailure: func(err error) { e.runLocked(func() { e.failure = err }) },
 	}
 	options.minKeyRangeSize = 1 << 10
+	options.SmallMergeRunCount = options.MergeRunCount // Few flushes then reach a merge.
 	for _, change := range configure {
 		change(&options)
 	}

@@ -24,9 +24,9 @@ import (
 
 const (
 	targetCopy = 2
-	// One more than initialRunCount runs of similar size are merged.
-	initialRunCount = 5
-	copySize        = initialRunCount * sourceSize
+	// mergedRunCount small runs of similar size are merged.
+	initialRunCount, mergedRunCount = 5, 16
+	copySize                        = initialRunCount * sourceSize
 )
 
 // resumeFixture has a source of initialRunCount tables, and a receiver that can interrupt its transfer.
@@ -148,9 +148,14 @@ func TestTransferResumesWhileTheSourceWritesAndMerges(t *testing.T) {
 	t.Parallel()
 	f := startResumeFixture(t)
 	f.interruptTransfer(func() {})
+	_, previousSize := f.sender.engine.GetCopyStats(sourceCopy)
+	for range mergedRunCount - initialRunCount - 1 {
+		f.sender.addRun()
+	}
+	_, size := f.sender.engine.GetCopyStats(sourceCopy)
 	f.sender.addRun()
-	time.Sleep(200 * time.Millisecond) // Without the hold, the merge would finish meanwhile.
-	f.finishTransfer(maxRemainingSize + sourceSize)
+	time.Sleep(time.Second) // Without the hold, the merge would finish meanwhile.
+	f.finishTransfer(maxRemainingSize + sourceSize + int64(size-previousSize))
 	testutil.WaitUntil(t, "the source merges its runs", func() bool { return f.countSourceRuns() == 1 })
 }
 

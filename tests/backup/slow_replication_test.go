@@ -14,7 +14,7 @@ import (
 	"syncset/tests/testcluster"
 )
 
-func TestSlowReplicationOfFewWritesDoesNotLimitBackups(t *testing.T) {
+func TestSlowReplicationOfFewWritesDoesNotLimitJobs(t *testing.T) {
 	network := chaos.NewNetwork()
 	t.Cleanup(network.Close)
 	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, Configure: network.AddProcess})
