@@ -143,6 +143,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Where the time goes](where-the-time-goes.md)
 - [Reusing a log segment without a refill](segment-reuse.md)
 - [Pacing background work by the latency of writes](background-pacing.md)
+- [The bytes that a write costs, and a catch-up that finishes](disk-bytes.md)
 - [A driver for separate machines](machines-driver.md)
 - [Each feature through each interface](feature-timings.md)
 - [Thirty minutes and 100 million documents per node](sustained-load.md)

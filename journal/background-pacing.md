@@ -24,6 +24,8 @@ Above half of `--max-queue-delay`, which is 25 ms, a sample always counts as con
 Flushes, merges that lag, the rebuild of a shard that lacks copies and the validation of a damaged copy that its shard needs are urgent, and are not paced. Neither are deletions, which free space.
 Catch-ups have the same limit in a queue of their own. [A test](tests/speed-work.md) found that they starved the jobs in a shared one.
 
+Later changes added [a slow start and a guaranteed rate for repairs](disk-bytes.md), and [raised the bound for slow networks](bugs/slow-replication-throttles-jobs.md).
+
 ## Bursts that jobs do not cause
 
 The first version halved the limit at every high sample, and its baseline was a mean. On a busy machine a rebuild then stayed at 20 MB/s, although it did not raise the p99.

@@ -385,7 +385,7 @@ A limit or a retry reacted to a symptom that it also caused. See [the fair sched
 - [Reconnecting TLS clients keep a small cluster down after a pause](cluster-pause.md)
 - [One export through a gateway congested its link with repeated replies](gateway-read-retry-storm.md)
 - [Clients with short timeouts lower the goodput of an overloaded cluster](short-timeouts-collapse-goodput.md)
-- [Replication that always takes over 25 ms holds background jobs at 16 MiB/s](slow-replication-throttles-jobs.md)
+- [Replication that always took over 25 ms held background jobs at 16 MiB/s](slow-replication-throttles-jobs.md)
 
 ## A repository's listing taken for the truth
 

@@ -1,0 +1,56 @@
+# The bytes that a write costs, and a catch-up that finishes
+
+## Problem
+
+[The slice](slice-scenario.md) stalled for seconds whenever its shared disk was saturated, and on [24 machines](where-the-time-goes.md) no returned node caught up in four minutes. Nothing said which bytes those were.
+`syncset_io_bytes_total` now counts them by purpose, and `benchmarks/slice.sh` prints them beside the latency and the disk's counters. **Every figure below is from a single run.**
+
+## The accounts
+
+The slice's mean document has 900 bytes, so the clients write 39 MB/s. The rates are sums over three healthy nodes. Those of merges are from a run at an eighth of the size, times eight.
+
+| Purpose | MB/s | Per user byte and copy | Floor |
+|---|---|---|---|
+| Log records | 130 | 1.10 | The same, without compression |
+| Batch headers and padding | 11 | 0.09 | It falls to 2 MB/s when syncs are slow, because batches grow |
+| Log filler | 0 | 0 | Only while the log grows |
+| Flushes | 104 | 0.88 | The same, with S2 |
+| Merges, in tiers of six | 130, in waves of up to 530 | 1.1 | One rewrite when a partition closes: 75 |
+| Manifests | 2 | 0.02 | |
+| Sync markers, file system and controllers | 15 | 0.13 | The disk's counter, less the above |
+| Reads of cold tables | 40 to 50 | | |
+
+The log and the flushes take 260 MB/s with their overhead, and cannot be deferred. **Merges were the only large term above its floor, and they came in waves**, because all copies are due at the same time.
+A primary sends each log byte to two replicas. A backup reads and writes each stored byte once.
+
+## Options
+
+| Option | Gain | Verdict |
+|---|---|---|
+| **Merge runs below 8 MiB sixteen at a time** | In a model of the planner, a partition of 800 MiB from flushes of 2 MiB is rewritten under 2 times instead of 2.5, before it closes | Chosen. The open partition has up to 26 runs, which lookups probe |
+| Sixteen in every tier | One more rewrite | Not built. A history spans five days of large runs, and would take about nine reads instead of five |
+| Compress the log, or replication | About 22% of 130 MB/s, by estimate. Four fifths of a scan are random base64, which only an entropy coder shrinks, and a record has about two entries | Not built. It adds microseconds to every write on every copy |
+| Zstandard for flushes | About 25% of 104 MB/s, by estimate | Not built. Each write's lookup would decompress such a chunk |
+| Keep the sources in the log, and merge only keys | Up to 200 MB/s | Not built. Erasure, expiry, backups and rebuilds all rely on self-contained tables |
+
+## Merges that lag
+
+On a congested disk, merges stayed at 16 MiB/s until one copy lagged by nine runs. All of them then became urgent, at a limit of 1.4 GB/s. The smallest went first, so the copy that had caused this was merged last.
+The copy that lags most now goes first, and the unpaced rate starts at 16 MiB/s and doubles with each further run. It settles where the lag stops growing.
+
+## Jobs that start at full speed
+
+After ten seconds without congestion the pacer had no limit. A backup then started at about 180 MB/s of reads and as many writes, and that second's p99 rose from 41 to 287 ms.
+Under load, an unused limit now decays to 32 MiB/s, so a job starts there and gains 6% per sample.
+
+## Why a catch-up took so long
+
+**Wrong guess:** that it writes each byte to the log and again to tables. An outage of 50 s outlasts the retained log of 2 GiB, so the copies are rebuilt from tables, and only the missing runs are sent, once.
+
+With a zone down, the two live nodes had a p90 above 25 ms because of their CPUs, so every pacer stayed near 16 MiB/s. The transfers shared that with merges, the backup and the hash checks of the target's own tables, and received 5 MB/s.
+Meanwhile the copies that waited for their turn fell behind by 35 MB/s. With a growth g and a rate r, a catch-up takes e^(g/r) - 1 times as long as the outage, which here is a thousand. It finished only because the load ended.
+
+A rebuild of a shard that lacks a copy now keeps half of `--recovery-rate`, whatever the latency. A move does not. A catch-up from the log already paces only the entries by which its lag shrinks.
+
+**What remains.** The target reads every table that it keeps, to check its hash. That was twice the received bytes here, and on a full node it is the whole disk.
+Leaving the check to the scrub would be as safe as a catch-up from the log, but less safe than today, so it stays.
