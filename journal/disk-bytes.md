@@ -35,7 +35,7 @@ A primary sends each log byte to two replicas. A backup reads and writes each st
 
 ## Merges that lag
 
-On a congested disk, merges stayed at 16 MiB/s until one copy lagged by nine runs. All of them then became urgent, at a limit of 1.4 GB/s. The smallest went first, so the copy that had caused this was merged last.
+This was found by reading the code. On a congested disk, merges stayed at 16 MiB/s until one copy lagged by nine runs. All of them then became urgent, at a limit of 1.4 GB/s. The smallest went first, so the copy that had caused this was merged last.
 The copy that lags most now goes first, and the unpaced rate starts at 16 MiB/s and doubles with each further run. It settles where the lag stops growing.
 
 ## Jobs that start at full speed
