@@ -27,6 +27,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Atomic groups](atomic-groups.md)
 - [Term lineage](term-lineage.md)
 - [Log copies](log-copies.md)
+- [Log copies for slow members](log-copies-for-slow-members.md)
 - [Detecting old disks](old-disk-detection.md)
 - [Where a replica resumes](catch-up-position.md)
 - [Planned handoffs without the controller majority](planned-handoff.md)

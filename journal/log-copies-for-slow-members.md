@@ -1,0 +1,53 @@
+# Log copies for slow members
+
+## Problem
+
+On 24 machines with one of three racks down, [the writes' p99 was over 20 s](where-the-time-goes.md#the-same-job-with-stable-handling-of-slow-nodes). Each shard had two members, and three of 16 disks stalled on and off.
+[A log copy](log-copies.md) replaced only a member that made no progress for the failure timeout. Four things then went wrong together.
+
+| Symptom | Cause |
+|---|---|
+| [A late member was never replaced](bugs/slow-disk-beside-lost-rack.md) | Its shard could not spare it. With all its peers in one rack, its links were no conclusive evidence either |
+| Every stall cost a failure timeout again | The member was added back as soon as it had caught up, which released its log copy |
+| 1,397 cancelled transfers | Each stall left the shard with one usable complete copy, and so started an urgent rebuild. The member's return cancelled it |
+| [A stalled node was readmitted at once](bugs/stalled-node-flaps.md) | Any shard below its minimum overrode the backoff, even in the moment before its log copy was verified |
+
+## Decision
+
+No transition of the protocol changes. The Spin model already lets a primary create a log copy at any time, and replace any member with it, so it is unchanged. Only the reasons for these steps are new.
+[Failure detection](../docs/failure-detection.md#slow-members-that-a-shard-needs) has the rules.
+
+- The leader lists, in a slow node's verdict, the shards that should **substitute** a log copy for it. All policy is in `detector/substitution.go`. A primary only asks for the log copy with its next write, and holds back the slow copy.
+- A stall of a node that cannot be declared down is itself a verdict. The probation of slow nodes, which doubles, then decides when the member returns. The node stays up, and follows the log.
+- While a log copy works, a copy on a running node counts as usable for the urgency of a rebuild. That also covers members that a primary has removed by its own timeout.
+- A node that is down is readmitted early only for a shard that can get no log copy.
+
+| Rejected | Why |
+|---|---|
+| Declare the node down | It would stop following the log, and nothing would measure it. Its backoff ends after at most 10 s, and each return costs a stall |
+| Advance `log_start` to bound a log copy | That is a new transition, and needs proof of the base copy's position. Adding the member back once a minute uses existing ones, and costs one of its syncs |
+| Replace a slow log copy by another | Writes would wait until it has all entries since `log_start`, and load would move on from node to node. The slow member returns instead |
+| Rebuild at once | 13 GB for each of 375 shards, for a stall of seconds |
+
+## What failed
+
+- **A threshold alone.** In the capacity model, nodes that were late only because of their primaries were substituted, and handed off all of them. Their peers reached 100 primaries at four times the limit of lateness, and 128 at eight times, against 88 before.
+  The delay must now occur while the node leads about as few primaries as at any time of its verdict. The model's results are then within its old limits.
+- **Links as evidence beside a lost rack.** When all disks became slow 3 s after the rack's loss, two nodes got a verdict. They were compared with the last reports of the lost rack. The comparison now omits nodes that are down.
+- **A drain.** The draining primary's replacement joined before the slow member, released the log copy, and left both members in one rack. The drain now waits for the member.
+- **A promoted base copy** has its log copy in its own rack. The old primary, which was slow too, stayed out. It is now added back.
+- **A new leader** ended all substitutions, which cost another stall.
+
+## Evidence
+
+In 2,000 seeds that have the new faults, the simulator substituted 747 members, promoted 235 of them, and added 186 back. Three mutations are caught: committing without the member before its removal, removing it before its log copy is verified, and keeping no base copy.
+
+It has not been run on 24 machines.
+
+## Limits
+
+- A shard whose two complete copies are both on slow disks still waits for one of them, because a log copy cannot lead.
+- Each verdict needs a first stall, which delays writes. So does the first stall after the probation.
+- A slow base copy that succeeds a failed primary has its log copy in its own rack, until the old primary returns or a rebuild ends.
+- A slow node that has since been given more primaries, and then becomes much slower, is substituted only once it stalls for the failure timeout.
+- A new leader starts the minute of each log copy again.
