@@ -54,13 +54,16 @@ type Service struct {
 	// loadedCopies has a *restoreJob key for each restoring copy that holds its data. copyLoaded signals an addition.
 	loadedCopies sync.Map
 	copyLoaded   chan struct{}
+	// runningUploads has a *runningUpload for each jobKey. uploadEnded signals the removal of a former primary's.
+	runningUploads sync.Map
+	uploadEnded    chan struct{}
 	// readScheduleClock is time.Now, except in tests.
 	readScheduleClock func() time.Time
 }
 
 // NewService returns a service whose jobs start with Run.
 func NewService(options Options) *Service {
-	return &Service{Options: options, copyLoaded: make(chan struct{}, 1), readScheduleClock: time.Now}
+	return &Service{Options: options, copyLoaded: make(chan struct{}, 1), uploadEnded: make(chan struct{}, 1), readScheduleClock: time.Now}
 }
 
 // jobKey identifies a job across states.
@@ -83,7 +86,8 @@ func (s *Service) Run(ctx context.Context) {
 	cancelFunctions := map[jobKey]context.CancelFunc{}
 	for ctx.Err() == nil {
 		changed, jobs := s.Node.GetStateChanged(), jobSet{}
-		if state := s.Node.GetState(); state != nil {
+		state := s.Node.GetState()
+		if state != nil {
 			s.addSnapshotJobs(jobs, state)
 			s.addRestoreJobs(jobs, state)
 			if len(state.Repositories) > 0 && s.isCoordinator(state) {
@@ -91,7 +95,7 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		}
 		for key, cancel := range cancelFunctions {
-			if jobs[key] == nil {
+			if jobs[key] == nil && !s.isUploadRunning(state, key) {
 				cancel()
 				delete(cancelFunctions, key)
 			}
@@ -105,6 +109,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		select {
 		case <-changed:
+		case <-s.uploadEnded:
 		case <-ctx.Done():
 		}
 	}

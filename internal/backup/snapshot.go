@@ -26,10 +26,10 @@ const minManifestCheckDelay = 5 * time.Second
 // snapshot ends, because the coordinator would wait forever for a manifest that the repository has lost.
 func (j snapshotJob) uploadShard(ctx context.Context, shardID protocol.ShardID, copyID protocol.CopyID, shard repository.Shard, parentID string) {
 	for ; ctx.Err() == nil; timeutil.SleepFor(ctx, minRetryDelay) {
-		err := j.retryUpload(ctx, copyID, shard, parentID)
+		err := j.retryUpload(ctx, shardID, copyID, shard, parentID)
 		if err == nil {
 			j.waitForManifestLoss(ctx, shard)
-		} else if j.confirmState(ctx) && j.Node.GetState().GetShard(shardID).ResolveHandoff().GetPrimaryCopyId() == copyID {
+		} else if j.confirmState(ctx) && isPrimaryCopy(j.Node.GetState(), shardID, copyID) {
 			j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
 			return
 		}
@@ -56,7 +56,7 @@ func (j snapshotJob) waitForManifestLoss(ctx context.Context, shard repository.S
 }
 
 // retryUpload waits for a slot before it sends any request, since a node can have thousands of primaries.
-func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, shard repository.Shard, parentID string) error {
+func (j snapshotJob) retryUpload(ctx context.Context, shardID protocol.ShardID, copyID protocol.CopyID, shard repository.Shard, parentID string) error {
 	return j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) error {
 		isCommitted := j.waitUntilCommitted(ctx, copyID)
 		return j.uploads.runTransfer(ctx, r, shard, getCurrentSettings(j.Node.GetState(), j.definition).UploadRate, func(transfer repository.Transfer) error {
@@ -77,6 +77,7 @@ func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, sh
 			if err := j.raiseSnapshotFloor(ctx, state, shard, source.Manifest.Summary.Applied); err != nil {
 				return err
 			}
+			defer j.registerUpload(shardID, copyID)()
 			source.Manifest.Summary = state.ExcludeAgePause(state.FindIndexByUUID(shard.IndexUUID), source.Manifest.Summary)
 			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, PartSize: repository.LargePartSize, Logger: j.Logger}
 			historyNumber := getHistoryNumber(state, shard, source.Manifest.Summary.Applied.Term)
