@@ -445,7 +445,7 @@ A job of many nodes and repositories waited for, or failed with, a single one.
 - [A node that had finished its uploads could still fail the snapshot](finished-node-fails-snapshot.md)
 - [A gateway's snapshot requests wait for a silent node until their timeout](gateway-snapshot-request-hangs.md)
 - [A snapshot during a handoff recorded no history](handoff-snapshot-has-no-history.md)
-- [A snapshot does not finish while primaries keep moving](handoffs-restart-upload.md)
+- [A snapshot does not finish while its primaries keep restarting](handoffs-restart-upload.md)
 - [A hung repository mount could end a node](hung-mount-exhausts-threads.md)
 - [Deleting one index fails a running snapshot of several](index-deletion-fails-whole-snapshot.md)
 - [A slow upload with large write buffers blocks a snapshot to another repository](large-write-buffers-serialize-uploads.md)
