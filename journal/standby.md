@@ -60,6 +60,31 @@ A shard's entries are scattered over the node's log, which bypasses the page cac
 | Up to eight workers of their own for the feed's reads of the log (`2140275`, kept) | 6.2, 5.5, 6.0 |
 | A window in key order wherever one page holds the backlog | 5.4 against 7.1, in one run. Not kept, because on a full node it may scan merged tables, which was not measured |
 
+## The source's CPU time, and a catch-up from beyond the log
+
+**The earlier 13.7 to 15.4% had a bias.** Each phase with the replicator followed its phase without it, while flushes and merges began. `BenchmarkSourceCost` starts and ends with the replicator,
+and compares each outage with both neighbors. The replicator and the feed did not change, so any difference is one of measurement.
+
+| Run | Seconds that the cores waited for their host | Source's writes/s per phase | µs per write: with, without, with, and so on | Added | Lag, worst p99 |
+|---|---|---|---|---|---|
+| 1 | 135 | 37,000 to 65,000 | 243, 234, 161, 203, 196, 225, 207 | -12.0% | 2.5 s |
+| 2 | 108 | 41,000 to 68,000 | 253, 227, 182, 190, 187, 214, 191 | -6.5% | 2.2 s |
+| 3 | 38 | 43,000 to 45,000 | 246, 225, 237, 228, 236, 219, 230 | 5.8% | 0.36 s |
+
+In runs 1 and 2 the source fell behind its load, with and without the replicator, and a backlog makes batches larger and writes cheaper. So only run 3 measures the cost. Its phases last 3 s, and a primary keeps entries for a consumer for 5 s, so that cost is in both sides.
+A profile of one node agrees with a small cost in all three runs: the feed's handler, its reads and the log's reads had 0.8 to 2.2% of the samples, to which TLS and the collector add.
+
+`BenchmarkCatchUpBeyondLog` checks that six shards answer in key order before it starts the replicator.
+
+| Run | Seconds that the cores waited | Writes/s after an outage of 10 s | Cores: source, standby |
+|---|---|---|---|
+| 1 | 241 | The run reached its limit of 65 s, about 45 s into the catch-up. The source had a backlog before it. The cause is unknown | |
+| 2 | 119 | 75,000 | 9.2, 5.0 |
+| 3 | 48 | 94,000 | 10.3, 5.8 |
+
+The rate includes about a second for the replicator's start. On four cores, a page took 0.3 to 2.3 s to fetch and up to 10 s to apply, so the standby's write path is the limit there, not the source's scan.
+In its profile, a third of the event loop's time went to growing the log's pending buffer, and 18% of the node's to parsing pages. Neither was changed.
+
 ## Limits
 
 - A tail is merged key by key, so a reader can see a part of an atomic group meanwhile.
