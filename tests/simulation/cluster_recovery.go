@@ -142,6 +142,28 @@ func (c *checker) recordRecoveredState() {
 	}
 }
 
+// isRevivedByOldDisks reports whether a deleted shard has copies on several nodes, all of which lack a committed entry. rollBackNode limits
+// the old disks only of the shards that exist, and no recovery can tell that every copy is old.
+func (c *checker) isRevivedByOldDisks(id protocol.ShardID) bool {
+	committed := c.getHistory(id).committed
+	if c.state.GetShard(id) != nil || len(committed) == 0 {
+		return false
+	}
+	holders := map[protocol.NodeID]bool{}
+	for nodeID, report := range c.world.collection.reports {
+		for _, stored := range report.GetCopies() {
+			if stored.ShardId != id {
+				continue
+			}
+			if stored.GetPosition().Compare(committed[len(committed)-1].Position) >= 0 {
+				return false
+			}
+			holders[nodeID] = true
+		}
+	}
+	return len(holders) >= 2
+}
+
 // checkRecovery verifies that a recovery loses and revives no index, and that it loses no committed entry
 // unless it has named a risk.
 func (c *checker) checkRecovery(recovered *cluster.State, risks []string) {
@@ -159,7 +181,7 @@ func (c *checker) checkRecovery(recovered *cluster.State, risks []string) {
 		}
 		c.checkRecoveredBranch(recovered, shard, risks)
 		// The checker no longer has the history of an obsolete copy.
-		if history := c.getHistory(shard.Id); hasRisks || history.isSuspended || slices.ContainsFunc(slices.Collect(shard.IterateCopies), func(listed *protocol.Copy) bool {
+		if history := c.getHistory(shard.Id); hasRisks || history.isSuspended || c.isRevivedByOldDisks(shard.Id) || slices.ContainsFunc(slices.Collect(shard.IterateCopies), func(listed *protocol.Copy) bool {
 			return history.isObsolete(listed.Id, listed.NodeId)
 		}) {
 			c.suspendSafetyChecks(recovered, shard.Id, shard.PrimaryTerm)
