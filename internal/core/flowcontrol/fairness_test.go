@@ -22,6 +22,8 @@ type clientGroup struct {
 	firstShard, shardCount int
 	// timeout, unless zero, is when a client disconnects.
 	timeout time.Duration
+	// delay, unless zero, is the whole latency of attempts that do not use the server.
+	delay time.Duration
 
 	unsentCount, sentCount, pendingCount, completedOperationCount, refusedCount int
 	latencies                                                                   []time.Duration
@@ -46,6 +48,8 @@ type clusterModel struct {
 	senders    [3]*Scheduler
 	groups     []*clientGroup
 	now, delay time.Duration
+	// clockSkew is how far each sender's shared clock is ahead of the previous one's.
+	clockSkew time.Duration
 	// operationTime is the server's time for one operation.
 	operationTime time.Duration
 	// Each attempt in flight adds delayPerAttempt to the delay, without lowering the capacity.
@@ -79,7 +83,10 @@ func (m *clusterModel) addGroup(group clientGroup) {
 }
 
 func (m *clusterModel) GrantCredit(credit *Credit) {
-	if credit.Shard >= m.stalledShardCount {
+	if delay := credit.Owner.(*clusterRequest).group.delay; delay != 0 {
+		m.inFlightCount++
+		m.replies[m.now+delay] = append(m.replies[m.now+delay], credit)
+	} else if credit.Shard >= m.stalledShardCount {
 		m.idleTime = max(m.idleTime, m.now) + time.Duration(credit.Owner.(*clusterRequest).group.operationCount)*m.operationTime
 		m.inFlightCount++
 		replyTime := (m.idleTime + m.delay + time.Duration(m.inFlightCount)*m.delayPerAttempt).Truncate(step)
@@ -139,9 +146,9 @@ func (m *clusterModel) runPhase(duration time.Duration) {
 		group.completedOperationCount, group.refusedCount, group.latencies = 0, 0, nil
 	}
 	for endTime := m.now + duration; m.now < endTime; m.now += step {
-		for _, sender := range m.senders {
+		for i, sender := range m.senders {
 			sender.SetTime(m.now)
-			sender.SetSharedTime(m.now)
+			sender.SetSharedTime(m.now + time.Duration(i)*m.clockSkew)
 		}
 		for _, credit := range m.replies[m.now] {
 			request := credit.Owner.(*clusterRequest)

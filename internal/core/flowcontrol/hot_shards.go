@@ -13,6 +13,9 @@ const (
 	// Their limit shrinks above maxHotLatencyPercent of the reference, and grows by half below lowHotLatencyPercent.
 	maxHotLatencyPercent = 135
 	lowHotLatencyPercent = 115
+	// A small step lowers a limit by 1/decreaseDivisor, or raises it by 1/increaseDivisor.
+	decreaseDivisor = 5
+	increaseDivisor = 10
 )
 
 // SetRequestBacklog tells whether requests wait in order of arrival before they reach the Scheduler. Hot shards then get

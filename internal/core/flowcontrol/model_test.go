@@ -94,6 +94,7 @@ func (m *nodeModel) RefuseCredit(credit *Credit) {
 func (m *nodeModel) runPhase(duration time.Duration, arrivalsPerStep int) phaseResult {
 	m.result, m.phaseStartTime = phaseResult{}, m.now
 	for end := m.now + duration; m.now < end; m.SetTime(m.now + step) {
+		m.SetSharedTime(m.now)
 		m.unsentCount += arrivalsPerStep
 		for range min(m.unsentCount, m.idleConnectionCount) {
 			m.sendRequest()

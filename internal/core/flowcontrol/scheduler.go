@@ -2,7 +2,6 @@ package flowcontrol
 
 import (
 	"cmp"
-	"maps"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -50,8 +49,16 @@ type classState struct {
 type shardLoad struct {
 	// creditCount counts the credits that are not free, and singleCount those of ClassWrite and ClassRead.
 	creditCount, singleCount int
-	// isStalled holds from the expiry of a credit that later ones have overtaken, until the shard's next completion.
-	isStalled, isUsed bool
+	// A shard is stalled from the expiry of a credit that later ones have overtaken, until one completes before its expiry.
+	// Single reads have their own flag, because they do not wait for a slow disk.
+	isStalled, areReadsStalled, isUsed bool
+}
+
+func (c *Credit) getStallFlag() *bool {
+	if c.Class == ClassRead {
+		return &c.shard.areReadsStalled
+	}
+	return &c.shard.isStalled
 }
 
 // Scheduler makes attempts wait at the sending process, where their order can be chosen, and not in the primaries'
@@ -77,6 +84,8 @@ type Scheduler struct {
 	shards map[protocol.ShardID]*shardLoad
 	// singleCount is the sum over shards.
 	singleCount int
+	// Unless areMostShardsStalled holds, the latency of stalled shards has no influence on the limit.
+	areMostShardsStalled bool
 
 	updateTime time.Duration
 	limiter    limiter
@@ -87,7 +96,7 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler without a limit.
 func NewScheduler(options Options) *Scheduler {
 	s := &Scheduler{options: options, shards: map[protocol.ShardID]*shardLoad{}}
-	s.limiter = limiter{target: options.TargetLatency, defaultTarget: options.TargetLatency, minLimit: max(1, options.MaxQueueLength/minLimitDivisor) * s.getOperationCost()}
+	s.limiter = limiter{configuredLatency: options.TargetLatency, minLimit: max(1, options.MaxQueueLength/minLimitDivisor) * s.getOperationCost()}
 	s.hotLimiter.minLimit = minHotOperationCount * s.getOperationCost()
 	return s
 }
@@ -155,7 +164,7 @@ func (s *Scheduler) selectClass(credit *Credit) Class {
 		return classInDoubt
 	case !credit.isSample && credit.Class <= ClassBatch:
 		return classLarge
-	case credit.isSample && credit.shard.isStalled && credit.shard.singleCount <= maxStalledQueueCount*s.options.MaxQueueLength:
+	case credit.isSample && *credit.getStallFlag() && credit.shard.singleCount <= maxStalledQueueCount*s.options.MaxQueueLength:
 		return classStalled
 	case credit.Class <= ClassRead && s.isHot(credit.shard):
 		return classHot
@@ -233,13 +242,11 @@ func (s *Scheduler) Complete(credit *Credit) {
 	if credit.state == creditFree {
 		return
 	}
-	credit.shard.isStalled, s.completedGrantTime = false, max(s.completedGrantTime, credit.stateTime)
-	s.completionTime, s.limiter.period.completedCost = s.now, s.limiter.period.completedCost+credit.cost
-	if credit.Class <= ClassRead {
-		s.limiter.period.singleCost += credit.cost
-	}
-	if credit.isSample {
-		s.limiter.observeLatency(credit.stateTime, s.now-credit.stateTime)
+	s.completedGrantTime = max(s.completedGrantTime, credit.stateTime)
+	s.completionTime, s.losses.completedCost = s.now, s.losses.completedCost+credit.cost
+	isStalled := credit.getStallFlag()
+	if *isStalled = *isStalled && credit.state == creditExpired; !*isStalled || s.areMostShardsStalled {
+		s.limiter.completeAttempt(credit, s.now-credit.stateTime)
 	}
 	if credit.queueClass == classHot {
 		s.hotLimiter.observeLatency(s.now - credit.stateTime)
@@ -285,19 +292,15 @@ func (s *Scheduler) findNextClass() (next *classState) {
 // Tick expires credits, adapts the limits, and refuses the credits that have waited too long.
 func (s *Scheduler) Tick(effects Effects) {
 	hasNewStall := s.expireCredits()
-	s.limiter.checkDrained(s.now, s.held.first)
 	elapsed := s.now - s.updateTime
 	if elapsed >= updateInterval {
 		s.updateTime = s.now
 		s.updateLossDetector(elapsed)
-		s.limiter.updateLimit(s.now, s.sharedTime, s.heldCost)
+		s.limiter.updateLimit(s.now, s.heldCost)
 		s.hotLimiter.updateLimit(s.now)
-		maps.DeleteFunc(s.shards, func(_ protocol.ShardID, shard *shardLoad) bool {
-			isIdle := !shard.isUsed && shard.creditCount == 0
-			shard.isUsed = false
-			return isIdle
-		})
+		s.reviewShards()
 	}
+	s.limiter.advanceProbe(s.now, s.sharedTime, s.heldCost, s.held.first)
 	if hasNewStall || elapsed >= updateInterval {
 		s.reviewQueues(effects)
 	}
@@ -306,6 +309,18 @@ func (s *Scheduler) Tick(effects Effects) {
 			s.classes[i].updateOrder()
 		}
 	}
+}
+
+func (s *Scheduler) reviewShards() {
+	stalledCount := 0
+	for id, shard := range s.shards {
+		if !shard.isUsed && shard.creditCount == 0 {
+			delete(s.shards, id)
+		} else if shard.isUsed = false; shard.isStalled || shard.areReadsStalled {
+			stalledCount++
+		}
+	}
+	s.areMostShardsStalled = 2*stalledCount > len(s.shards)
 }
 
 // expireCredits keeps the shards that wait for a failover from blocking the others.
@@ -317,8 +332,8 @@ func (s *Scheduler) expireCredits() (hasNewStall bool) {
 			break // It waits behind earlier attempts, which are completing.
 		}
 		s.unlinkCredit(credit)
-		if credit.state = creditExpired; credit.isSample && !credit.shard.isStalled && isOvertaken {
-			credit.shard.isStalled, hasNewStall = true, true
+		if credit.state = creditExpired; credit.isSample && !*credit.getStallFlag() && isOvertaken {
+			*credit.getStallFlag(), hasNewStall = true, true
 		}
 	}
 	return hasNewStall

@@ -16,6 +16,8 @@ const (
 	minLossCount      = 5
 	costlyLossDivisor = 4
 	queueGrowthFactor = 8
+	// They grow by 1/probeGrowthDivisor for the credits that a probe holds back.
+	probeGrowthDivisor = 8
 	// throughputSmoothing is the reciprocal weight of one period in the throughput average.
 	throughputSmoothing = 5
 )
@@ -25,12 +27,14 @@ type lossDetector struct {
 	// throughput averages the completed cost per second before the first refusal.
 	throughput float64
 	// lossCount counts consecutive periods with refusals and a lower throughput.
-	lossCount     int
+	lossCount int
+	// These cover the current period.
+	completedCost int
 	hasOverflowed bool
 }
 
 func (s *Scheduler) updateLossDetector(elapsed time.Duration) {
-	d, throughput := &s.losses, float64(s.limiter.period.completedCost)/elapsed.Seconds()
+	d, throughput := &s.losses, float64(s.losses.completedCost)/elapsed.Seconds()
 	switch {
 	case d.lossCount == minLossCount:
 		if s.limiter.limit == 0 && s.hotLimiter.limit == 0 {
@@ -47,7 +51,7 @@ func (s *Scheduler) updateLossDetector(elapsed time.Duration) {
 			s.classes[i].servesNewest = s.classes[i].servesNewest && d.lossCount < minLossCount
 		}
 	}
-	d.hasOverflowed = false
+	d.completedCost, d.hasOverflowed = 0, false
 }
 
 // refuseOverflow refuses the oldest single requests of the longest queue. The memory budget bounds the other queues.
@@ -55,6 +59,9 @@ func (s *Scheduler) refuseOverflow(effects Effects) {
 	maxLength := s.options.MaxQueueLength
 	if s.losses.lossCount == minLossCount {
 		maxLength *= queueGrowthFactor
+	}
+	if s.limiter.phase != probeOff {
+		maxLength += maxLength / probeGrowthDivisor
 	}
 	writes, reads, hot := &s.classes[ClassWrite], &s.classes[ClassRead], &s.classes[classHot]
 	for writes.queue.length+reads.queue.length+hot.queue.length > maxLength {

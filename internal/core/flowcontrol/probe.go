@@ -1,0 +1,118 @@
+package flowcontrol
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// Probes start at multiples of probeInterval, which doubles until it is baseLatenciesPerProbe times the base latency.
+	probeInterval         = 2 * time.Second
+	baseLatenciesPerProbe = 8
+	// Each cut starts and ends at a multiple of probeStep. An urgent probe waits only for the next one.
+	probeStep = probeInterval / 16
+	// The base latency expires after probesPerExpiry intervals. A queue that it includes would otherwise never be found.
+	probesPerExpiry = 32
+	// probePeriod replaces updateInterval during a probe.
+	probePeriod = 20 * time.Millisecond
+	// A latency is clearly lower than another below lowerPercent of it.
+	lowerPercent = 65
+	// negligibleLatency replaces a base latency that is too low to raise the target. The cut may then have left some of the queue.
+	negligibleLatency = time.Nanosecond
+)
+
+type probePhase uint8
+
+// Each phase of a probe lasts until the attempts that were in flight at its start have completed.
+const (
+	probeOff probePhase = iota
+	probeDraining
+	probeMeasuring
+)
+
+// probe measures the base latency: it cuts the limit for two round trips, which empties the queue. All processes
+// probe at the same time, because each would otherwise take the queue of the others for its base latency.
+type probe struct {
+	phase     probePhase
+	phaseTime time.Duration
+	// initialLimit and initialLatency precede the probe, and cutLatency its latest cut. lowestLatency is that of the fastest period since then.
+	initialLimit                              int
+	initialLatency, cutLatency, lowestLatency time.Duration
+	// previousBaseLatency precedes the probe.
+	previousBaseLatency time.Duration
+	// needsConfirmation means that the base latency may include the queue of a process that had not joined the probe.
+	needsConfirmation bool
+	// sharedTime is that of the previous tick, on a clock that all processes share.
+	sharedTime time.Duration
+}
+
+func isClearlyLower(latency, other time.Duration) bool {
+	return 100*latency < lowerPercent*other
+}
+
+// advanceProbe is called at every tick. oldest is the oldest held credit, or nil.
+func (l *limiter) advanceProbe(now, sharedTime time.Duration, heldCost int, oldest *Credit) {
+	for l.phase != probeOff && oldest != nil && oldest.queueClass == classStalled {
+		oldest = oldest.next
+	}
+	switch isPhaseComplete := oldest == nil || oldest.stateTime > l.phaseTime; {
+	case l.phase == probeOff:
+		l.startProbeIfDue(now, sharedTime, heldCost)
+	case l.phase == probeDraining && isPhaseComplete:
+		l.endPeriod(now, heldCost)
+		l.initialLatency = cmp.Or(l.initialLatency, now-l.phaseTime) // The samples lag behind a growing queue.
+		l.cutLatency = cmp.Or(l.cutLatency, l.initialLatency)
+		l.phase, l.phaseTime, l.lowestLatency = probeMeasuring, now, l.cutLatency
+	case l.phase == probeMeasuring:
+		isLast := isPhaseComplete && sharedTime/probeStep != l.sharedTime/probeStep
+		if (isLast || now-l.periodTime >= probePeriod) && l.endPeriod(now, heldCost).sampleCount > 0 {
+			l.lowestLatency = min(l.lowestLatency, l.heldLatency)
+		}
+		if isLast {
+			l.judgeCut(now)
+		}
+	}
+	l.sharedTime = sharedTime
+}
+
+func (l *limiter) startProbeIfDue(now, sharedTime time.Duration, heldCost int) {
+	interval := probeInterval
+	for interval < baseLatenciesPerProbe*l.baseLatency {
+		interval *= 2
+	}
+	isDue := func(interval time.Duration) bool { return sharedTime/interval != l.sharedTime/interval }
+	isStanding := l.limit != 0 && l.isStanding()
+	if isDue(probesPerExpiry * interval) {
+		l.baseLatency = 0
+	}
+	isUrgent := isStanding && (l.baseLatency == 0 || l.heldLatency > 2*l.getTargetLatency())
+	if isUrgent && isDue(probeStep) || l.limit != 0 && (isStanding || l.needsConfirmation) && isDue(interval) {
+		l.limit = min(l.limit, heldCost)
+		l.initialLimit, l.initialLatency, l.cutLatency, l.previousBaseLatency = l.limit, 0, 0, l.baseLatency
+		l.cutLimit(now)
+	}
+}
+
+func (l *limiter) cutLimit(now time.Duration) {
+	l.limit, l.phase, l.phaseTime = max(1, l.minLimit/2, l.limit/baseLatencyFactor), probeDraining, now
+}
+
+// judgeCut ends the probe, unless the queue may have been too long for one cut to empty it. Another cut
+// can cost throughput, so it is left out if this one agrees with a confirmed base latency.
+func (l *limiter) judgeCut(now time.Duration) {
+	if l.baseLatency = l.lowestLatency; !isClearlyLower(l.getMinTargetLatency(), baseLatencyFactor*l.baseLatency) {
+		l.baseLatency = negligibleLatency
+	}
+	isUnchanged := !isClearlyLower(l.baseLatency, l.previousBaseLatency) && !isClearlyLower(l.previousBaseLatency, l.baseLatency)
+	if (l.needsConfirmation || !isUnchanged) && l.baseLatency != negligibleLatency && isClearlyLower(l.baseLatency, l.cutLatency) && l.limit > l.minLimit/2 {
+		l.cutLatency = l.baseLatency
+		l.cutLimit(now)
+		return
+	}
+	if isUnchanged { // A cut that leaves some of the queue would otherwise raise the target at each probe.
+		l.baseLatency = min(l.baseLatency, l.previousBaseLatency)
+	}
+	l.limit = max(l.minLimit, int(float64(l.initialLimit)*min(1, float64(l.getTargetLatency())/float64(max(l.initialLatency, 1)))))
+	l.phase, l.congestedCount, l.reachedCount, l.standingTime = probeOff, 0, 0, now
+	l.needsConfirmation = !isUnchanged && l.baseLatency != negligibleLatency
+}
