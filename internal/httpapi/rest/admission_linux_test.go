@@ -135,7 +135,7 @@ func TestTimeoutsThatNoQueueCausesPaceNoAdmission(t *testing.T) {
 	testutil.RequireNoError(t, clients[0].Close())
 	testutil.WaitUntil(t, "the FIN arrives", func() bool { return isClosedByPeer(closed) })
 	for name, test := range map[string]struct {
-		status                                int
+		status, itemStatus                    int
 		isOverloaded, isAbandoned, isExpected bool
 	}{
 		"overload":                           {status: http.StatusCreated, isOverloaded: true, isExpected: true},
@@ -143,12 +143,18 @@ func TestTimeoutsThatNoQueueCausesPaceNoAdmission(t *testing.T) {
 		"overload that leaves them unread":   {status: http.StatusServiceUnavailable, isOverloaded: true, isAbandoned: true, isExpected: true},
 		"failover, slow disks or long polls": {status: http.StatusOK},
 		"unavailable shard beside an upload": {status: http.StatusServiceUnavailable, isOverloaded: true},
+		"_bulk with refused items":           {status: http.StatusOK, itemStatus: http.StatusTooManyRequests, isOverloaded: true, isExpected: true},
+		"_bulk on an unavailable shard":      {status: http.StatusOK, itemStatus: http.StatusServiceUnavailable, isOverloaded: true},
+		"_bulk with items in doubt":          {status: http.StatusOK, itemStatus: http.StatusGatewayTimeout, isOverloaded: true},
 		"write in doubt beside an upload":    {status: http.StatusGatewayTimeout, isOverloaded: true},
 	} {
 		admissions := newAdmissionListener(listener.Listener, &Options{IsOverloaded: func() bool { return test.isOverloaded }})
 		conn := &connection{Conn: closed, listener: &suspendingListener{admissions: admissions}, requestTime: time.Now().Add(-time.Second), isAbandoned: test.isAbandoned}
+		call := &Call{Status: test.status}
+		call.CountItem(nil)
+		call.CountItem(&Error{Status: test.itemStatus})
 		for range 200 {
-			conn.observeResponse(test.status)
+			conn.observeResponse(call)
 		}
 		now := time.Now()
 		if isPaced := admissions.pacer.takeAdmission(now) && !admissions.pacer.takeAdmission(now); isPaced != test.isExpected {

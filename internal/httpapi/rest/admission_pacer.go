@@ -33,8 +33,8 @@ type admissionPacer struct {
 	isOverloaded func() bool
 	// slowLatency is a time.Duration, and zero outside of an episode.
 	slowLatency atomic.Int64
-	// lateCount counts the responses that took minAbandonedWait or more.
-	lateCount atomic.Int64
+	// lateCount counts the responses that took minAbandonedWait or more, and lateHandshakeCount such failed handshakes.
+	lateCount, lateHandshakeCount atomic.Int64
 	// These count the responses of an episode since updateTime.
 	responseCount, slowCount atomic.Int64
 
@@ -53,6 +53,14 @@ func (p *admissionPacer) observeResponse(now time.Time, latency, admissionWait t
 		if p.responseCount.Add(1); latency >= slowLatency {
 			p.slowCount.Add(1)
 		}
+	}
+}
+
+// observeFailedHandshake is given the time since the connection was accepted. A client that times out during
+// its handshake sends no request, but has cost more than one.
+func (p *admissionPacer) observeFailedHandshake(now time.Time, latency time.Duration) {
+	if latency >= minAbandonedWait && p.lateHandshakeCount.Add(1)%responsesPerCheck == 0 {
+		p.extendEpisode(now, latency)
 	}
 }
 

@@ -77,6 +77,7 @@ func (l *suspendingListener) acceptConnections() {
 
 func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func(), admissionWait time.Duration) {
 	resumed := &connection{Conn: socket, listener: l, hasFirstByte: true, admissionWait: admissionWait}
+	startTime := time.Now()
 	resumed.longTarget.path, resumed.longTarget.budget = l.longTargetPath, &l.longTargetBudget
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
@@ -88,6 +89,8 @@ func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func(
 				return
 			case <-l.closed:
 			}
+		} else if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted && !encrypted.ConnectionState().HandshakeComplete {
+			l.admissions.pacer.observeFailedHandshake(time.Now(), admissionWait+time.Since(startTime))
 		}
 	}
 	l.setSuspended(socket, false)
@@ -208,8 +211,8 @@ func (c *connection) Write(data []byte) (int, error) {
 
 // observeResponse ignores a request that has waited for an unavailable shard. Its client times out at any load, and
 // needs a new connection for the other shards.
-func (c *connection) observeResponse(status int) {
-	if now := time.Now(); status < http.StatusServiceUnavailable || c.isAbandoned {
+func (c *connection) observeResponse(call *Call) {
+	if now := time.Now(); call.Status < http.StatusServiceUnavailable && !call.hasUnavailableItem || c.isAbandoned {
 		c.listener.admissions.pacer.observeResponse(now, now.Sub(c.requestTime), c.admissionWait, c.Conn)
 	}
 }

@@ -144,7 +144,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	}
 	call.chargeResponse()
 	if conn, isConnection := request.Conn().(*connection); isConnection {
-		conn.observeResponse(call.Status)
+		conn.observeResponse(call)
 		conn.recordResponseTime() // The response may stay in the buffer while a pipelined request starts.
 	}
 	if call.Status == http.StatusTooManyRequests {
