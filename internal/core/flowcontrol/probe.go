@@ -85,7 +85,7 @@ func (l *limiter) startProbeIfDue(now, sharedTime time.Duration, heldCost int) {
 	if isDue(probesPerExpiry * interval) {
 		l.baseLatency = 0
 	}
-	isUrgent := isStanding && (l.baseLatency == 0 || l.heldLatency > 2*l.getTargetLatency())
+	isUrgent := isStanding && l.baseLatency == 0 || l.limit != 0 && l.congestedCount == standingCount && l.heldLatency > 2*max(l.getTargetLatency(), l.configuredLatency)
 	if isUrgent && isDue(probeStep) || l.limit != 0 && (isStanding || l.needsConfirmation) && isDue(interval) {
 		l.limit = min(l.limit, heldCost)
 		l.initialLimit, l.initialLatency, l.cutLatency, l.previousBaseLatency = l.limit, 0, 0, l.baseLatency
@@ -109,10 +109,12 @@ func (l *limiter) judgeCut(now time.Duration) {
 		l.cutLimit(now)
 		return
 	}
-	if isUnchanged { // A cut that leaves some of the queue would otherwise raise the target at each probe.
+	needsConfirmation := !isUnchanged && l.baseLatency != negligibleLatency
+	// A cut that leaves some of the queue would otherwise raise the target, and with it the next probe's result.
+	if isUnchanged || l.previousBaseLatency != 0 && !l.needsConfirmation && isClearlyLower(l.lowestLatency, l.initialLatency) {
 		l.baseLatency = min(l.baseLatency, l.previousBaseLatency)
 	}
+	l.needsConfirmation = needsConfirmation
 	l.limit = max(l.minLimit, int(float64(l.initialLimit)*min(1, float64(l.getTargetLatency())/float64(max(l.initialLatency, 1)))))
 	l.phase, l.congestedCount, l.reachedCount, l.standingTime = probeOff, 0, 0, now
-	l.needsConfirmation = !isUnchanged && l.baseLatency != negligibleLatency
 }
