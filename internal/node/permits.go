@@ -17,6 +17,8 @@ const (
 	roundSizeStep = 4
 	// maxRoundDuration exceeds the 10 to 20 ms after which a runtime without idle threads polls the network.
 	maxRoundDuration = 25 * time.Millisecond
+	// Waiting responses leave the requests at least 1/minRequestShareDivisor of a round.
+	minRequestShareDivisor = 4
 	// A round has one permit for new connections per requestsPerConnectionPermit of its size. A TLS connection
 	// takes two: for its handshake and for its first request.
 	requestsPerConnectionPermit = 4
@@ -79,8 +81,10 @@ func (s *permitScheduler) runRounds(ctx context.Context) {
 	}
 }
 
+// startRound starts fewer requests while responses wait. With equal numbers a backlog of responses would never drain.
 func (s *permitScheduler) startRound(roundSize int) {
-	s.requests.issuePermits(roundSize)
+	excessCount := max(0, int(s.responses.waiterCount.Load())-roundSize)
+	s.requests.issuePermits(max(roundSize-excessCount, roundSize/minRequestShareDivisor))
 	s.responses.issuePermits(roundSize)
 	s.connections.issuePermits(roundSize / requestsPerConnectionPermit)
 }
