@@ -100,3 +100,28 @@ func TestEveryWaiterGetsPermit(t *testing.T) {
 		cancel()
 	}
 }
+
+// Each request that starts adds a response, as on a node that is short of CPU time.
+func TestBacklogOfResponsesDrains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := createPermitScheduler(t)
+		defer close(s.requests.permits)
+		defer close(s.responses.permits)
+		for range 10 * maxRoundSize {
+			go s.responses.acquirePermit()
+		}
+		for range 20 * maxRoundSize {
+			go func() {
+				s.requests.acquirePermit()
+				s.responses.acquirePermit()
+			}()
+		}
+		for range 16 {
+			synctest.Wait()
+			s.startRound(maxRoundSize)
+		}
+		if synctest.Wait(); s.responses.waiterCount.Load() > 2*maxRoundSize || s.requests.waiterCount.Load() > 16*maxRoundSize {
+			t.Errorf("%d responses and %d requests wait, expected at most 2 and 16 rounds of %d", s.responses.waiterCount.Load(), s.requests.waiterCount.Load(), maxRoundSize)
+		}
+	})
+}

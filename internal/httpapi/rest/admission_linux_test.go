@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -179,4 +180,26 @@ func TestHandshakeOfAClosedConnectionIsNotStarted(t *testing.T) {
 		}
 		testutil.RequireNoError(t, server.Close())
 	}
+}
+
+func TestHandshakesThatTimeOutBeginAnEpisode(t *testing.T) {
+	for admissionWait, isExpected := range map[time.Duration]bool{-time.Hour: false, minAbandonedWait: true} {
+		admissions := newAdmissionListener(&pipeListener{}, &Options{})
+		listener := &suspendingListener{admissions: admissions, acquirePermit: func() {}, suspended: map[net.Conn]struct{}{}}
+		for range responsesPerCheck {
+			server, client := createSocketPair(t)
+			testutil.RequireNoError(t, client.Close())
+			listener.waitForRequest(tls.Server(server, &tls.Config{MinVersion: tls.VersionTLS13}), nil, admissionWait)
+		}
+		if hasEpisode := admissions.pacer.slowLatency.Load() != 0; hasEpisode != isExpected {
+			t.Errorf("admissionWait=%s: hasEpisode=%t, expected %t", admissionWait, hasEpisode, isExpected)
+		}
+	}
+}
+
+func createSocketPair(t *testing.T) (server, client net.Conn) {
+	t.Helper()
+	listener, clients := startAdmissions(t, 1)
+	server, _ = acceptClient(t, listener, clients)
+	return server, clients[0]
 }

@@ -11,7 +11,7 @@ const (
 	// pacingInterval separates paced admissions. A TLS handshake takes a twentieth of that time on one core.
 	pacingInterval = 10 * time.Millisecond
 	// One of responsesPerCheck late responses checks for its client, which is a system call.
-	responsesPerCheck = 4
+	responsesPerCheck = 16
 	// Each abandoned request that this finds extends an episode by episodeExtension, up to maxEpisodeDuration ahead.
 	// An episode therefore lasts while a quarter of the paced connections time out, and a few timeouts have little effect.
 	episodeExtension   = 4 * responsesPerCheck * pacingInterval

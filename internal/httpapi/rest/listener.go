@@ -155,6 +155,9 @@ type connection struct {
 	longTarget   longTargetReader
 	// requestTime is when the current request began to wait for its permit.
 	requestTime time.Time
+	// needsEarlyPermit means that it had a long wait. permitTime is the end of the latest acquireEarlyPermit.
+	needsEarlyPermit bool
+	permitTime       time.Time
 	// admissionWait has preceded that, if this is the socket's first request.
 	admissionWait time.Duration
 	// responseTime precedes the last bytes of the previous response in this period, or is zero. It ignores a response with isAbandoned.
@@ -177,8 +180,7 @@ func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
 		c.longTarget.beginRequest()
-		c.requestTime, c.admissionWait = time.Now(), 0
-		c.listener.acquirePermit()
+		c.acquireRequestPermit()
 	}
 }
 
@@ -191,6 +193,9 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 	if c.hasFirstByte && len(buffer) > 0 {
 		c.hasFirstByte = false
 		return copy(buffer, c.firstByte[:]), nil
+	}
+	if c.needsEarlyPermit && c.isIdle.Load() {
+		c.acquireEarlyPermit()
 	}
 	count, err := c.Conn.Read(buffer)
 	if err != nil && count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {

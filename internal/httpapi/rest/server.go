@@ -44,8 +44,8 @@ type Options struct {
 	LongTargetPath string
 	// IsReady reports whether routes other than those of RoleNone can be served.
 	IsReady func() bool
-	// AcquirePermit is called when a request's first bytes have arrived, before they are parsed, and before
-	// a connection is closed.
+	// AcquirePermit is called when a request's first bytes have arrived, or under overload before they are
+	// read, and before a connection is closed.
 	AcquirePermit func()
 	// AcquireConnectionPermit replaces it for a connection's admission, TLS handshake and first request. That may be a health check, and a
 	// load balancer would move all clients to other nodes if it waited behind the requests of open connections.
