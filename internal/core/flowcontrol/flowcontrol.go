@@ -22,7 +22,7 @@ const (
 type Options struct {
 	// MaxBatchInterval bounds how long a request waits for others at each node. Zero disables that wait.
 	MaxBatchInterval time.Duration
-	// TargetLatency is the latency of attempts that the Scheduler maintains under overload.
+	// TargetLatency is the latency of attempts that the Scheduler maintains under overload, unless their base latency is high.
 	TargetLatency time.Duration
 	// MaxQueueLength single requests may wait for credit, or eight times as many if refusals lower the throughput.
 	MaxQueueLength int

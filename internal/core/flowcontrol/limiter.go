@@ -101,10 +101,11 @@ func (l *limiter) updateLimit(now time.Duration, heldCost int) {
 	switch {
 	case l.limit == 0 && l.isStanding():
 		l.limit = max(heldCost, l.minLimit)
-	case now-l.standingTime >= sustainedUpdateCount*updateInterval && (!l.needsConfirmation || heldCost < l.minLimit):
+	case now-l.standingTime >= sustainedUpdateCount*updateInterval && !l.mayHideQueue(heldCost):
 		l.limit = 0
 	case hasReachedLimit && period.sampleCount > 0:
 		// The first estimate is too high while the queue grows, and the second after a burst of completions.
+		// The constant increase moves the shares of the processes toward each other.
 		throughput := min(float64(l.limit)/float64(l.heldLatency), float64(period.completedCost)/float64(max(period.duration, updateInterval)))
 		l.limit = min(max(l.limit, int(throughput*float64(l.getTargetLatency()))+l.minLimit/4), 2*l.limit)
 	case hasReachedLimit && now-l.sampleTime >= max(sustainedUpdateCount*updateInterval, holdLatencyFactor*l.meanLatency):

@@ -81,16 +81,21 @@ func (l *limiter) startProbeIfDue(now, sharedTime time.Duration, heldCost int) {
 		interval *= 2
 	}
 	isDue := func(interval time.Duration) bool { return sharedTime/interval != l.sharedTime/interval }
-	isStanding := l.limit != 0 && l.isStanding()
 	if isDue(probesPerExpiry * interval) {
 		l.baseLatency = 0
 	}
-	isUrgent := isStanding && l.baseLatency == 0 || l.limit != 0 && l.congestedCount == standingCount && l.heldLatency > 2*max(l.getTargetLatency(), l.configuredLatency)
-	if isUrgent && isDue(probeStep) || l.limit != 0 && (isStanding || l.needsConfirmation) && isDue(interval) {
+	// Other processes may not join an urgent probe, so noise must not cause one.
+	isUrgent := l.baseLatency == 0 || l.congestedCount == standingCount && l.heldLatency > 2*max(l.getTargetLatency(), l.configuredLatency)
+	if l.limit != 0 && (l.isStanding() && isUrgent && isDue(probeStep) || (l.isStanding() || l.mayHideQueue(heldCost)) && isDue(interval)) {
 		l.limit = min(l.limit, heldCost)
 		l.initialLimit, l.initialLatency, l.cutLatency, l.previousBaseLatency = l.limit, 0, 0, l.baseLatency
 		l.cutLimit(now)
 	}
+}
+
+// mayHideQueue reports whether a high latency counts as normal only because of an unconfirmed base latency.
+func (l *limiter) mayHideQueue(heldCost int) bool {
+	return l.needsConfirmation && l.heldLatency > l.configuredLatency && heldCost >= l.minLimit
 }
 
 func (l *limiter) cutLimit(now time.Duration) {
