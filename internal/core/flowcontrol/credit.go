@@ -74,6 +74,16 @@ type Credit struct {
 	previous, next *Credit
 }
 
+// Single reads need no log sync, so they overtake other attempts although nothing is stalled. They are a path of their own.
+const pathCount = 2
+
+func (c *Credit) getPath() int {
+	if c.Class == ClassRead {
+		return 1
+	}
+	return 0
+}
+
 // IsQueued reports whether the credit waits for Scheduler.Flush.
 func (c *Credit) IsQueued() bool {
 	return c.state == creditQueued

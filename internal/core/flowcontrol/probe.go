@@ -60,12 +60,12 @@ func (l *limiter) advanceProbe(now, sharedTime time.Duration, heldCost int, olde
 		l.startProbeIfDue(now, sharedTime, heldCost)
 	case l.phase == probeDraining && isPhaseComplete:
 		l.endPeriod(now, heldCost)
-		l.initialLatency = cmp.Or(l.initialLatency, now-l.phaseTime) // The samples lag behind a growing queue.
+		l.initialLatency = cmp.Or(l.initialLatency, l.heldLatency)
 		l.cutLatency = cmp.Or(l.cutLatency, l.initialLatency)
 		l.phase, l.phaseTime, l.lowestLatency = probeMeasuring, now, l.cutLatency
 	case l.phase == probeMeasuring:
-		isLast := isPhaseComplete && sharedTime/probeStep != l.sharedTime/probeStep
-		if (isLast || now-l.periodTime >= probePeriod) && l.endPeriod(now, heldCost).sampleCount > 0 {
+		isLast := isPhaseComplete && now-l.phaseTime >= probePeriod && sharedTime/probeStep != l.sharedTime/probeStep
+		if now-l.periodTime >= probePeriod && l.endPeriod(now, heldCost).sampleCount > 0 {
 			l.lowestLatency = min(l.lowestLatency, l.heldLatency)
 		}
 		if isLast {
@@ -117,7 +117,7 @@ func (l *limiter) judgeCut(now time.Duration) {
 	needsConfirmation := !isUnchanged && l.baseLatency != negligibleLatency
 	// A cut that leaves some of the queue would otherwise raise the target, and with it the next probe's result.
 	if isUnchanged || l.previousBaseLatency != 0 && !l.needsConfirmation && isClearlyLower(l.lowestLatency, l.initialLatency) {
-		l.baseLatency = min(l.baseLatency, l.previousBaseLatency)
+		l.baseLatency = min(l.baseLatency, max(l.previousBaseLatency, l.baseLatency/(baseLatencyFactor-1)))
 	}
 	l.needsConfirmation = needsConfirmation
 	l.limit = max(l.minLimit, int(float64(l.initialLimit)*min(1, float64(l.getTargetLatency())/float64(max(l.initialLatency, 1)))))

@@ -50,15 +50,8 @@ type shardLoad struct {
 	// creditCount counts the credits that are not free, and singleCount those of ClassWrite and ClassRead.
 	creditCount, singleCount int
 	// A shard is stalled from the expiry of a credit that later ones have overtaken, until one completes before its expiry.
-	// Single reads have their own flag, because they do not wait for a slow disk.
-	isStalled, areReadsStalled, isUsed bool
-}
-
-func (c *Credit) getStallFlag() *bool {
-	if c.Class == ClassRead {
-		return &c.shard.areReadsStalled
-	}
-	return &c.shard.isStalled
+	isStalled [pathCount]bool
+	isUsed    bool
 }
 
 // Scheduler makes attempts wait at the sending process, where their order can be chosen, and not in the primaries'
@@ -79,7 +72,7 @@ type Scheduler struct {
 	held     creditList
 	heldCost int
 	// completedGrantTime is the latest grant of a completed attempt, and completionTime the latest completion.
-	completedGrantTime, completionTime time.Duration
+	completedGrantTime, completionTime [pathCount]time.Duration
 
 	shards map[protocol.ShardID]*shardLoad
 	// singleCount is the sum over shards.
@@ -164,7 +157,7 @@ func (s *Scheduler) selectClass(credit *Credit) Class {
 		return classInDoubt
 	case !credit.isSample && credit.Class <= ClassBatch:
 		return classLarge
-	case credit.isSample && *credit.getStallFlag() && credit.shard.singleCount <= maxStalledQueueCount*s.options.MaxQueueLength:
+	case credit.isSample && credit.shard.isStalled[credit.getPath()] && credit.shard.singleCount <= maxStalledQueueCount*s.options.MaxQueueLength:
 		return classStalled
 	case credit.Class <= ClassRead && s.isHot(credit.shard):
 		return classHot
@@ -242,9 +235,10 @@ func (s *Scheduler) Complete(credit *Credit) {
 	if credit.state == creditFree {
 		return
 	}
-	s.completedGrantTime = max(s.completedGrantTime, credit.stateTime)
-	s.completionTime, s.losses.completedCost = s.now, s.losses.completedCost+credit.cost
-	isStalled := credit.getStallFlag()
+	path := credit.getPath()
+	s.completedGrantTime[path] = max(s.completedGrantTime[path], credit.stateTime)
+	s.completionTime[path], s.losses.completedCost = s.now, s.losses.completedCost+credit.cost
+	isStalled := &credit.shard.isStalled[path]
 	if *isStalled = *isStalled && credit.state == creditExpired; !*isStalled || s.areMostShardsStalled {
 		s.limiter.completeAttempt(credit, s.now-credit.stateTime)
 	}
@@ -316,7 +310,7 @@ func (s *Scheduler) reviewShards() {
 	for id, shard := range s.shards {
 		if !shard.isUsed && shard.creditCount == 0 {
 			delete(s.shards, id)
-		} else if shard.isUsed = false; shard.isStalled || shard.areReadsStalled {
+		} else if shard.isUsed = false; shard.isStalled != [pathCount]bool{} {
 			stalledCount++
 		}
 	}
@@ -326,14 +320,16 @@ func (s *Scheduler) reviewShards() {
 // expireCredits keeps the shards that wait for a failover from blocking the others.
 func (s *Scheduler) expireCredits() (hasNewStall bool) {
 	holdTimeout := max(minHoldTimeout, holdLatencyFactor*s.limiter.meanLatency)
-	for credit := s.held.first; credit != nil && s.now-credit.stateTime >= holdTimeout; credit = s.held.first {
-		isOvertaken := credit.stateTime < s.completedGrantTime
-		if !isOvertaken && s.now-s.completionTime < holdTimeout {
-			break // It waits behind earlier attempts, which are completing.
+	for next := s.held.first; next != nil && s.now-next.stateTime >= holdTimeout; {
+		credit, path := next, next.getPath()
+		next = credit.next
+		isOvertaken := credit.stateTime < s.completedGrantTime[path]
+		if !isOvertaken && s.now-s.completionTime[path] < holdTimeout {
+			continue // It waits behind earlier attempts, which are completing.
 		}
 		s.unlinkCredit(credit)
-		if credit.state = creditExpired; credit.isSample && !*credit.getStallFlag() && isOvertaken {
-			*credit.getStallFlag(), hasNewStall = true, true
+		if credit.state = creditExpired; credit.isSample && !credit.shard.isStalled[path] && isOvertaken {
+			credit.shard.isStalled[path], hasNewStall = true, true
 		}
 	}
 	return hasNewStall
