@@ -8,7 +8,7 @@ import (
 const (
 	// Probes start at multiples of probeInterval, which doubles until it is baseLatenciesPerProbe times the base latency.
 	probeInterval         = 2 * time.Second
-	baseLatenciesPerProbe = 8
+	baseLatenciesPerProbe = 12
 	// Each cut starts and ends at a multiple of probeStep. An urgent probe waits only for the next one.
 	probeStep = probeInterval / 16
 	// The base latency expires after probesPerExpiry intervals. A queue that it includes would otherwise never be found.
