@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,15 +31,14 @@ const (
 // waits while CPU time is available. See journal/client-turns.md.
 type permitScheduler struct {
 	// Responses have their own queue, so that finished work never waits behind new requests.
-	requests               permitStack
-	responses, connections permitQueue
-	needsRound             chan struct{}
+	requests, responses, connections permitQueue
+	needsRound                       chan struct{}
 	pollerProbe
 }
 
 func newPermitScheduler() (s *permitScheduler, err error) {
 	s = &permitScheduler{needsRound: make(chan struct{}, 1)}
-	s.requests.needsRound = s.needsRound
+	s.requests = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
 	s.responses = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
 	s.connections = permitQueue{permits: make(chan struct{}, maxRoundSize/requestsPerConnectionPermit), needsRound: s.needsRound}
 	s.pollerProbe, err = newPollerProbe()
@@ -65,7 +63,7 @@ func (s *permitScheduler) hasRequestBacklog() bool {
 // runRounds issues permits until ctx ends, after which nothing waits for one.
 func (s *permitScheduler) runRounds(ctx context.Context) {
 	defer s.closePipe()
-	defer s.requests.issuePermits(1 << 60)
+	defer close(s.requests.permits)
 	defer close(s.responses.permits)
 	defer close(s.connections.permits)
 	for roundSize := maxRoundSize; ; {
@@ -124,55 +122,4 @@ func (q *permitQueue) issuePermits(permitCount int) {
 	for range permitCount - len(q.permits) {
 		q.permits <- struct{}{}
 	}
-}
-
-// maxStackWait is the wait from which the oldest request precedes the newest.
-const maxStackWait = 3 * time.Second
-
-// permitStack serves the newest waiter first, so that few connections are active and their memory stays in the CPU's caches.
-type permitStack struct {
-	needsRound  chan<- struct{}
-	waiterCount atomic.Int32
-
-	mutex       sync.Mutex
-	permitCount int
-	waiters     []permitWaiter
-}
-
-type permitWaiter struct {
-	granted   chan struct{}
-	startTime time.Time
-}
-
-func (q *permitStack) acquirePermit() {
-	q.mutex.Lock()
-	if q.permitCount > 0 {
-		if q.permitCount--; q.permitCount <= maxRoundSize/2 {
-			channels.SendSignal(q.needsRound)
-		}
-		q.mutex.Unlock()
-		return
-	}
-	waiter := permitWaiter{make(chan struct{}), time.Now()}
-	q.waiters = append(q.waiters, waiter)
-	q.waiterCount.Add(1)
-	q.mutex.Unlock()
-	<-waiter.granted
-	channels.SendSignal(q.needsRound)
-}
-
-func (q *permitStack) issuePermits(permitCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for now := time.Now(); permitCount > 0 && len(q.waiters) > 0; permitCount-- {
-		if last := len(q.waiters) - 1; now.Sub(q.waiters[0].startTime) < maxStackWait {
-			close(q.waiters[last].granted)
-			q.waiters = q.waiters[:last]
-		} else {
-			close(q.waiters[0].granted)
-			q.waiters = q.waiters[1:]
-		}
-	}
-	q.permitCount = permitCount
-	q.waiterCount.Store(int32(len(q.waiters)))
 }
