@@ -127,6 +127,8 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Pages of long histories](history-pages.md), [lookups in cold partitions](cold-reads.md) and [memory beyond the budget](memory-budget.md)
 - [One scheduler with fair shares](fair-scheduler.md)
 - [A lower limit must keep the throughput](limit-experiments.md)
+- [A limit from the base latency](base-latency.md)
+- [Where the goodput goes under overload](cost-of-overload.md)
 - [One queue for new connections](connection-admission.md)
 - [Flow control: wait before refusing](flow-control.md)
 - [Overload, bulk pacing and false verdicts](overload.md)

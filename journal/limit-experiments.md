@@ -1,6 +1,6 @@
 # A lower limit must keep the throughput
 
-This changes how [the scheduler](fair-scheduler.md) judges its own limit. The figures are from its model, `slowdown_test.go` and `fairness_test.go`, unless they say otherwise.
+[A limit from the base latency](base-latency.md) has since replaced this design. It changed how [the scheduler](fair-scheduler.md) judges its own limit. The figures are from its model, `slowdown_test.go` and `fairness_test.go`, unless they say otherwise.
 
 ## Problems
 

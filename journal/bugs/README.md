@@ -380,8 +380,8 @@ The cost of a request was not proportional to the size that was charged for it. 
 A limit or a retry reacted to a symptom that it also caused. See [the fair scheduler](../fair-scheduler.md).
 
 - [Wrong passwords locked the administrator out](administrator-lockout.md)
-- [A backlog does not drain at 90% load if the latency is just above the target](backlog-stays-near-latency-target.md)
-- [Timeouts of `_bulk` on an unavailable shard pace an overloaded node's new connections](bulk-timeouts-pace-connections.md)
+- [A backlog did not drain at 90% load if the latency was just above the target](backlog-stays-near-latency-target.md)
+- [Timeouts of `_bulk` on an unavailable shard paced an overloaded node's new connections](bulk-timeouts-pace-connections.md)
 - [Reconnecting TLS clients keep a small cluster down after a pause](cluster-pause.md)
 - [One export through a gateway congested its link with repeated replies](gateway-read-retry-storm.md)
 - [Clients with short timeouts lower the goodput of an overloaded cluster](short-timeouts-collapse-goodput.md)

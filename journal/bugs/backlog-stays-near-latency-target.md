@@ -1,4 +1,4 @@
-# A backlog does not drain at 90% load if the latency is just above the target (open)
+# A backlog did not drain at 90% load if the latency was just above the target
 
 **Found by** [a model-run test](../tests/speed-work.md), in the limiter's model. It has not been tried on real processes.
 
@@ -8,8 +8,8 @@
 At 50 ms the limit falls to about its minimum, and the model completes 10,000 until the following probe. The mean is below the offered 14,900, so the backlog grows: the batches' p99 was 38 s after three minutes.
 The backlog drained without the variation, and also with a minimum latency of 52 ms, at which no attempt meets the target.
 
-**No fix was attempted.** A limit that stays near its minimum while the throughput has fallen could raise the target without waiting for a probe. That needs new measurements of overload.
+**Fix.** The limit now follows [the measured latency without a queue](../base-latency.md).
 
-**Test.** `tests/knownbugs/testdata/gaps/backlog-stays-near-latency-target/repro.py` is expected to fail. It runs a Go test in that model, with 45 ms plus an exponential 15 ms per attempt. From 49 to 59 s after a stall of 1 s began, batches had a p99 of 19 s, and 1,833 single writes were refused.
-With `--control`, which has 3 ms in place of 45, the p99 was 129 ms and nothing was refused.
+**Test.** `TestBacklogDrainsJustAboveTheTarget` runs that model with 45 ms plus an exponential 15 ms per attempt. Before the fix, from 49 to 59 s after a stall of 1 s began, batches had a p99 of 19 s, and 1,833 single writes were refused.
+With 3 ms in place of 45, the p99 was 129 ms and nothing was refused.
 The backlog remained with five of five seeds, and with none of them at a target of 200 ms.
