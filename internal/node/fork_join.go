@@ -8,16 +8,7 @@ import (
 )
 
 const (
-	// A step gets one thread per forkJoin.workPerThread, which lies between these. Each further thread costs a wake-up and
-	// the cache misses of its stripes, so short steps are divided only while the event loop limits the node.
-	minWorkPerThread = 150 * time.Microsecond
-	maxWorkPerThread = 1200 * time.Microsecond
-	// After each stepShareWindow, workPerThread is halved if the steps took more than highStepShare of it, and doubled
-	// if they took less than lowStepShare.
-	stepShareWindow = 20 * time.Millisecond
-	highStepShare   = 0.7
-	lowStepShare    = 0.6
-	// The finished tasks predict the remaining work once they have taken 1/sampleDivisor of workPerThread.
+	// The finished tasks predict the remaining work once they have taken 1/sampleDivisor of forkJoin.minWork.
 	sampleDivisor = 8
 	// More than maxLoopThreadCount threads gain little, because a tenth of an iteration is sequential.
 	maxLoopThreadCount = 8
@@ -33,44 +24,19 @@ func getLoopThreadCount() int {
 // initialThreadCount is GOMAXPROCS before adaptParallelism lowers it.
 var initialThreadCount = runtime.GOMAXPROCS(0)
 
-// forkJoin runs the tasks of the event loop's steps. See journal/stripes.md and journal/cpu-time.md.
+// forkJoin runs the tasks of one step of the event loop. See journal/stripes.md.
 type forkJoin struct {
 	maxThreadCount int
-	workPerThread  time.Duration
-	// The steps have taken stepTime since the uptime windowStartTime.
-	windowStartTime, stepTime time.Duration
+	// A step gets one thread per minWork.
+	minWork time.Duration
 	// threadWaitTime sums the nanoseconds of the steps that GOMAXPROCS has slowed down.
 	threadWaitTime *atomic.Int64
 }
 
-func newForkJoin(threadWaitTime *atomic.Int64) forkJoin {
-	return forkJoin{maxThreadCount: getLoopThreadCount(), workPerThread: maxWorkPerThread, threadWaitTime: threadWaitTime}
-}
-
-// runStep implements dataplane.Storage.RunTasks.
-func (f *forkJoin) runStep(taskCount int, runTask func(index int)) {
+// runTasks implements dataplane.Storage.RunTasks. The caller runs the tasks by itself for as long as those that it has
+// finished predict little remaining work, so a lightly loaded node wakes no other thread.
+func (f forkJoin) runTasks(taskCount int, runTask func(index int)) {
 	startTime := time.Since(processStartTime)
-	f.runTasks(startTime, taskCount, runTask)
-	f.observeStep(startTime, time.Since(processStartTime))
-}
-
-// observeStep adapts workPerThread. Its arguments are uptimes.
-func (f *forkJoin) observeStep(startTime, endTime time.Duration) {
-	f.stepTime += endTime - startTime
-	window := endTime - f.windowStartTime
-	if window < stepShareWindow {
-		return
-	}
-	if share := float64(f.stepTime) / float64(window); share > highStepShare {
-		f.workPerThread = max(f.workPerThread/2, minWorkPerThread)
-	} else if share < lowStepShare {
-		f.workPerThread = min(f.workPerThread*2, maxWorkPerThread)
-	}
-	f.windowStartTime, f.stepTime = endTime, 0
-}
-
-// runTasks runs the tasks on the caller's goroutine for as long as the finished ones predict little remaining work.
-func (f *forkJoin) runTasks(startTime time.Duration, taskCount int, runTask func(index int)) {
 	for index := range taskCount {
 		if threadCount := f.chooseThreadCount(startTime, index, taskCount-index); threadCount > 1 {
 			availableCount := runtime.GOMAXPROCS(0)
@@ -84,16 +50,16 @@ func (f *forkJoin) runTasks(startTime time.Duration, taskCount int, runTask func
 	}
 }
 
-func (f *forkJoin) chooseThreadCount(startTime time.Duration, finishedCount, remainingCount int) int {
+func (f forkJoin) chooseThreadCount(startTime time.Duration, finishedCount, remainingCount int) int {
 	maxCount := min(remainingCount, f.maxThreadCount)
 	if finishedCount == 0 || maxCount == 1 {
 		return 1
 	}
 	elapsed := time.Since(processStartTime) - startTime
-	if elapsed < f.workPerThread/sampleDivisor {
+	if elapsed < f.minWork/sampleDivisor {
 		return 1
 	}
-	return min(int(elapsed*time.Duration(remainingCount)/time.Duration(finishedCount)/f.workPerThread), maxCount)
+	return min(int(elapsed*time.Duration(remainingCount)/time.Duration(finishedCount)/f.minWork), maxCount)
 }
 
 // runConcurrently waits for the tasks, not for the goroutines: one that starts late finds no task and delays nothing.
