@@ -26,9 +26,18 @@ func computeFillerWord(generation uint64, offset int) uint64 {
 	return (generation*generationMultiplier + uint64(offset)) * offsetMultiplier
 }
 
+// encodeFiller relies on a constant difference between adjacent words.
 func encodeFiller(buffer []byte, generation uint64, startOffset int) {
-	for index := 0; index < len(buffer); index += fillerWordSize {
-		binary.LittleEndian.PutUint64(buffer[index:], computeFillerWord(generation, startOffset+index))
+	word := computeFillerWord(generation, startOffset)
+	step := computeFillerWord(generation, startOffset+fillerWordSize) - word
+	for ; len(buffer) >= 4*fillerWordSize; buffer, word = buffer[4*fillerWordSize:], word+4*step {
+		binary.LittleEndian.PutUint64(buffer, word)
+		binary.LittleEndian.PutUint64(buffer[fillerWordSize:], word+step)
+		binary.LittleEndian.PutUint64(buffer[2*fillerWordSize:], word+2*step)
+		binary.LittleEndian.PutUint64(buffer[3*fillerWordSize:], word+3*step)
+	}
+	for ; len(buffer) > 0; buffer, word = buffer[fillerWordSize:], word+step {
+		binary.LittleEndian.PutUint64(buffer, word)
 	}
 }
 

@@ -118,6 +118,8 @@ type Log struct {
 	writerDone, maintenanceDone     chan struct{}
 	// active belongs to the writer goroutine. It is nil between segments.
 	active *segmentWriter
+	// alignedBuffer passes segmentWriter.buffer from one active segment to the next.
+	alignedBuffer []byte
 	// retention belongs to the maintenance goroutine.
 	retention retentionState
 	// syncedPosition is the result of GetSyncedPosition.

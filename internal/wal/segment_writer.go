@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,8 +100,13 @@ func (w *segmentWriter) growFile(capacity int, pause func() bool) error {
 	return w.file.SyncData()
 }
 
+// fillerBuffers holds aligned buffers, because a busy node fills several segments per second.
+var fillerBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func() bool) error {
-	var buffer []byte
+	pooled := fillerBuffers.Get().(*[]byte)
+	defer fillerBuffers.Put(pooled)
+	buffer := *pooled
 	w.fingerprints = w.fingerprints[:min(startOffset/blockSize, len(w.fingerprints))] // A recovered segment has none.
 	for offset := startOffset; offset < endOffset; {
 		size := min(maxWriteSize, endOffset-offset)
@@ -109,6 +115,7 @@ func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func() boo
 		}
 		if size > len(buffer) {
 			buffer = newAlignedBuffer(size)
+			*pooled = buffer
 		}
 		encodeFiller(buffer[:size], w.segment.generation, offset)
 		resources.IOLogFiller.CountBytes(size)

@@ -148,7 +148,7 @@ func (l *Log) closeActiveSegment() error {
 		return err
 	}
 	closed := l.active
-	l.active = nil
+	l.active, l.alignedBuffer = nil, closed.buffer
 	l.mutex.Lock()
 	closed.segment.closeTime = time.Now()
 	if l.lazyMarker.isEnabled.Load() {
@@ -188,7 +188,7 @@ func (l *Log) takeSpare() error {
 		l.spareChanged.Wait()
 	}
 	l.active, l.spare = l.spare, nil
-	l.active.file = l.wrapWithRetries(l.active.file)
+	l.active.file, l.active.buffer = l.wrapWithRetries(l.active.file), l.alignedBuffer
 	l.active.segment.fileSize = int64(l.active.capacity)
 	l.segments = append(l.segments, l.active.segment)
 	channels.SendSignal(l.maintenanceWakeup)
