@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -201,8 +202,20 @@ func (l *Log) bufferEntries(header recordHeader, entries []protocol.Entry) {
 		header.firstSeqNo, header.entryCount = entries[0].SeqNo, uint64(count)
 		// A crash can keep this record and lose the next, so it marks no later entry as committed.
 		header.committed = min(committed, header.getLastSeqNo())
+		l.growPending(entries[:count])
 		l.bufferRecord(header, entries[:count])
 		entries = entries[count:]
+	}
+}
+
+// growPending doubles a full buffer up to fullBufferSize. Growth by append would copy a large batch four times. It requires l.mutex.
+func (l *Log) growPending(entries []protocol.Entry) {
+	size := 0
+	for i := range entries {
+		size += entries[i].GetSize()
+	}
+	if length := len(l.pending); length+size > cap(l.pending) {
+		l.pending = slices.Grow(l.pending, size+max(0, min(length, fullBufferSize-length)))
 	}
 }
 
