@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syncset/internal/exp"
 	"time"
 )
 
@@ -38,7 +39,8 @@ type forkJoin struct {
 func (f forkJoin) runTasks(taskCount int, runTask func(index int)) {
 	startTime := time.Since(processStartTime)
 	for index := range taskCount {
-		if threadCount := f.chooseThreadCount(startTime, index, taskCount-index); threadCount > 1 {
+		if threadCount := f.chooseThreadCount(startTime, index, taskCount-index); threadCount > 1 && exp.NoFork == 0 {
+			exp.Observe(exp.Fork, time.Duration(runtime.GOMAXPROCS(0))*time.Microsecond)
 			availableCount := runtime.GOMAXPROCS(0)
 			runConcurrently(index, taskCount, min(threadCount, availableCount), runTask)
 			if threadCount >= availableCount {
