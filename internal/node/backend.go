@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syncset/internal/exp"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -116,8 +115,6 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	request.SendDeadline = time.Duration(getUptime(startTime)) + timeout
 	n.inbox.postRequest(request)
 	<-request.Owner.(chan struct{})
-	exp.Observe(exp.Done, time.Duration(getUptime(time.Now()))-request.SendDeadline)
-	exp.Observe(exp.Execute, time.Since(startTime))
 	request.Parts = nil
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syncset/internal/exp"
 	"time"
 )
 
@@ -39,8 +38,7 @@ type forkJoin struct {
 func (f forkJoin) runTasks(taskCount int, runTask func(index int)) {
 	startTime := time.Since(processStartTime)
 	for index := range taskCount {
-		if threadCount := f.chooseThreadCount(startTime, index, taskCount-index); threadCount > 1 && exp.NoFork == 0 {
-			exp.Observe(exp.Fork, time.Duration(runtime.GOMAXPROCS(0))*time.Microsecond)
+		if threadCount := f.chooseThreadCount(startTime, index, taskCount-index); threadCount > 1 {
 			availableCount := runtime.GOMAXPROCS(0)
 			runConcurrently(index, taskCount, min(threadCount, availableCount), runTask)
 			if threadCount >= availableCount {

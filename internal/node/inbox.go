@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"sync"
-	"syncset/internal/exp"
-	"time"
 
 	"syncset/internal/channels"
 	"syncset/internal/core/dataplane"
@@ -52,10 +50,8 @@ type inbox struct {
 	// defersRequests means that a timer will wake the loop, so new requests need not.
 	defersRequests bool
 	// hasSpace signals that frameSize has dropped.
-	hasSpace  *sync.Cond
-	wakeup    chan struct{}
-	wakeTime  time.Time
-	tryInline func() bool
+	hasSpace *sync.Cond
+	wakeup   chan struct{}
 }
 
 func newInbox(ctx context.Context) *inbox {
@@ -78,18 +74,14 @@ func queryPlane[Result any](b *inbox, query func(*dataplane.Plane) Result) (resu
 
 // unlockAndWake ends a post. Only the first input of an iteration wakes the loop.
 func (b *inbox) unlockAndWake() {
-	b.unlockAfterPost(false, 0)
+	b.unlockAfterPost(false)
 }
 
-func (b *inbox) unlockAfterPost(isRequest bool, bit int) {
+func (b *inbox) unlockAfterPost(isRequest bool) {
 	needsWakeup := !b.isWoken && (!isRequest || !b.defersRequests)
 	b.isWoken = b.isWoken || needsWakeup
-	if needsWakeup {
-		b.wakeTime = time.Now()
-	}
-	tryInline := b.tryInline
 	b.mutex.Unlock()
-	if needsWakeup && (exp.Inline&bit == 0 || tryInline == nil || !tryInline()) {
+	if needsWakeup {
 		channels.SendSignal(b.wakeup)
 	}
 }
@@ -108,7 +100,7 @@ func (b *inbox) postFrame(frame dataplane.Frame) {
 	}
 	b.frameSize += len(frame.Payload)
 	b.pending.Frames = append(b.pending.Frames, frame)
-	b.unlockAfterPost(frame.Kind == dataplane.FrameRequests, 1)
+	b.unlockAfterPost(frame.Kind == dataplane.FrameRequests)
 }
 
 func (b *inbox) postJobs(jobs ...replication.Job) {
@@ -120,13 +112,13 @@ func (b *inbox) postJobs(jobs ...replication.Job) {
 func (b *inbox) postRequest(request *dataplane.Request) {
 	b.mutex.Lock()
 	b.pending.Requests = append(b.pending.Requests, request)
-	b.unlockAfterPost(true, 2)
+	b.unlockAfterPost(true)
 }
 
 func (b *inbox) postLogSynced(batch uint64) {
 	b.mutex.Lock()
 	b.pending.SyncedBatch = batch
-	b.unlockAfterPost(false, 4)
+	b.unlockAndWake()
 }
 
 // deferRequests stops requests from waking the loop until the next swapInputs.
@@ -139,9 +131,6 @@ func (b *inbox) deferRequests() {
 // swapInputs exchanges the pending inputs with the empty set in taken.
 func (b *inbox) swapInputs(taken *inputs) {
 	b.mutex.Lock()
-	if b.isWoken {
-		exp.Observe(exp.LoopWake, time.Since(b.wakeTime))
-	}
 	*taken, b.pending = b.pending, *taken
 	b.frameSize, b.isWoken, b.defersRequests = 0, false, false
 	b.mutex.Unlock()

@@ -3,9 +3,7 @@ package node
 import (
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"syncset/internal/exp"
 	"time"
 
 	"syncset/internal/background"
@@ -56,45 +54,23 @@ type eventLoop struct {
 func (l *eventLoop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var mutex sync.Mutex
-	var timerTime time.Duration
-	iterate := func() {
-		t := time.Now()
+	for timerTime := time.Duration(0); ; {
+		select {
+		case <-l.inbox.wakeup:
+		case <-timer.C:
+			timerTime = 0
+		case <-l.tasks.ctx.Done():
+			return
+		}
+		if l.load.isSingleThreaded.Load() {
+			// A woken goroutine runs next. Yielding lets the other runnable ones add their inputs first.
+			runtime.Gosched()
+		}
 		wakeTime := l.runIteration()
 		if wakeTime != timerTime {
 			timerTime = wakeTime
 			timer.Reset(wakeTime - time.Duration(getUptime(time.Now())))
 		}
-		mutex.Unlock()
-		exp.Observe(exp.Iteration, time.Since(t))
-	}
-	l.inbox.mutex.Lock()
-	l.inbox.tryInline = func() bool {
-		if l.load.isSingleThreaded.Load() || !mutex.TryLock() {
-			return false
-		}
-		iterate()
-		return true
-	}
-	l.inbox.mutex.Unlock()
-	for {
-		isTimer := false
-		select {
-		case <-l.inbox.wakeup:
-		case <-timer.C:
-			isTimer = true
-		case <-l.tasks.ctx.Done():
-			mutex.Lock()
-			return
-		}
-		if l.load.isSingleThreaded.Load() {
-			runtime.Gosched()
-		}
-		mutex.Lock()
-		if isTimer {
-			timerTime = 0
-		}
-		iterate()
 	}
 }
 
@@ -148,9 +124,7 @@ func (l *eventLoop) isReplicationPeer(id protocol.NodeID) bool {
 func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
 	if request.Status == dataplane.StatusCompleted {
 		l.load.observeLatency(request.Latency)
-		exp.Observe(exp.InNode, request.Latency)
 	}
-	request.SendDeadline = time.Duration(getUptime(time.Now()))
 	request.Owner.(chan struct{}) <- struct{}{}
 }
 

@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"sync"
-	"syncset/internal/exp"
-	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -144,24 +142,12 @@ func (w *segmentWriter) appendDurably(records []byte) (isAmbiguous bool, err err
 		body := w.buffer[copy(w.buffer, header):size]
 		count := copy(body, records)
 		records, padding = records[count:], padding[copy(body[count:], padding):]
-		t := time.Now()
-		if exp.Disk != 0 {
-			err = exp.WriteDurably(w.file.Fd(), w.buffer[:size], w.size)
-		} else {
-			_, err = w.file.WriteAt(w.buffer[:size], int64(w.size))
-		}
-		if err != nil {
+		if _, err := w.file.WriteAt(w.buffer[:size], int64(w.size)); err != nil {
 			return false, err
 		}
-		exp.Observe(exp.Pwrite, time.Since(t))
 		isAmbiguous = w.fingerprints.replaceBlocks(w.buffer[:size], w.size, w.ambiguousChecksums) || isAmbiguous
 		w.size += size
 	}
-	if exp.Disk != 0 {
-		return isAmbiguous, nil
-	}
-	t := time.Now()
-	defer func() { exp.Observe(exp.Fsync, time.Since(t)) }()
 	return isAmbiguous, w.file.SyncData()
 }
 

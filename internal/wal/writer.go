@@ -2,7 +2,6 @@ package wal
 
 import (
 	"cmp"
-	"syncset/internal/exp"
 	"time"
 
 	"syncset/internal/channels"
@@ -25,9 +24,6 @@ func (l *Log) runWriter() {
 		l.mutex.Lock()
 		fullBuffers, batchSize := l.fullBuffers, l.fullSize+len(l.pending)
 		records, l.pending, l.fullBuffers, l.fullSize = l.pending, records[:0], nil, 0
-		if !l.requestTime.IsZero() {
-			exp.Observe(exp.LogWait, time.Since(l.requestTime))
-		}
 		l.writingRequestTime, l.requestTime = l.requestTime, time.Time{}
 		l.lazyMarker.isSuspended = l.markedRecordNumber > l.syncedRecordCount
 		if batchSize > 0 {

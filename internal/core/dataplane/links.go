@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"syncset/internal/exp"
-	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -152,12 +150,7 @@ func (p *Plane) routeFrame(l *link) {
 
 // transmitFrame follows routeFrame, and modifies only l.
 func (p *Plane) transmitFrame(l *link) {
-	t := time.Now()
-	if l.relay == 0 {
-		setFrameHeader(l.frame, FrameKind(l.frame[0]), uint64(t.UnixNano()))
-	}
 	p.effects.Send(cmp.Or(l.relay, l.peer), l.frame)
-	exp.Observe(exp.Send, time.Since(t))
 	l.frame, l.expectsReply, l.isSent = l.frame[:0], false, true
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syncset/internal/exp"
 	"syscall"
 	"time"
 
@@ -295,8 +294,6 @@ func (r *Run) paceArrivals(loadContext context.Context, idle *idleClients, sched
 
 func (r *Run) sendRequest(ctx context.Context, client *loadClient, scheduledTime time.Time) {
 	sample := sample{scheduledTime: scheduledTime, sendDelay: time.Since(scheduledTime)}
-	exp.Observe(exp.SendDelay, sample.sendDelay)
-	defer func() { exp.Observe(exp.Execute, time.Since(scheduledTime)) }()
 	request := requestPool.Get().(*Request)
 	defer requestPool.Put(request)
 	r.generator.writeTracker.buildRequest(request, r.sampler.drawOperation(client.random), client.random)
