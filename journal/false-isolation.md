@@ -53,3 +53,6 @@ The remaining promotions are each node's first three stalls, while its backoff i
 
 **Tests.** `TestReplicasThatAnswerPingsDoNotMakeTheirPrimaryIsolated` and `TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls` fail without their fixes.
 The isolated nodes of the older tests now also report their silent peers, as a real one does. Their assertions are unchanged.
+
+**A fault of the checker.** The new reports changed the simulator's schedules, and seed 4,300,960 then failed P7. After `recover-cluster`, a restore had started again, and an unlisted copy of the first attempt applied its two deferred no-ops when the restore ended.
+The checker took that copy for the start of the new history. It now ignores such a copy, and 12,000 seeds from 4,300,000 pass. A first correction ignored every copy of an earlier attempt, which was wrong: a recovery can choose one.

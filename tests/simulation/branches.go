@@ -135,12 +135,20 @@ func (c *checker) isRequestChecked(id protocol.ShardID, startEpoch int) bool {
 }
 
 // resumeSafetyChecks makes the log that precedes entry the shard's history, if entry is the first no-op after a loss.
-func (c *checker) resumeSafetyChecks(stored *storedCopy, entry *protocol.Entry) {
+func (c *checker) resumeSafetyChecks(p *nodeProcess, stored *storedCopy, entry *protocol.Entry) {
 	history := c.getHistory(stored.shard)
 	if shard := c.state.GetShard(stored.shard); !history.isSuspended || entry.Operation != protocol.OperationNoop ||
 		entry.Term < history.loss.firstTerm || shard == nil || shard.IsRestoring {
 		return
 	}
+	// A restore that was started again leaves unlisted copies, which apply their deferred no-ops when it ends.
+	isAbandoned := func(candidate qualifiedCopyID) bool {
+		return candidate.id < history.firstCopyID && !c.state.GetShard(stored.shard).IsCopyListed(candidate.id, candidate.node)
+	}
+	if isAbandoned(qualifiedCopyID{stored.id, p.disk.nodeID}) {
+		return
+	}
+	history.loss.survivors = slices.DeleteFunc(history.loss.survivors, isAbandoned)
 	c.world.writeTrace("checks of shard %d resume at %s", stored.shard, entry.Position)
 	c.world.countEvent("checks resumed after a loss")
 	c.checkAcceptedSource(history.loss.source, stored.engine.log)

@@ -270,7 +270,7 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 			stored.id, entry.Position, stored.engine.applied, stored.getLastDurable())
 	}
 	c.checkBranch(stored, entry)
-	if c.resumeSafetyChecks(stored, entry); !c.isCopyChecked(stored) {
+	if c.resumeSafetyChecks(p, stored, entry); !c.isCopyChecked(stored) {
 		return
 	}
 	if entry.SeqNo <= uint64(len(history.committed)) {
