@@ -83,7 +83,7 @@ A profile of one node agrees with a small cost in all three runs: the feed's han
 | 3 | 48 | 94,000 | 10.3, 5.8 |
 
 The rate includes about a second for the replicator's start. On four cores, a page took 0.3 to 2.3 s to fetch and up to 10 s to apply, so the standby's write path is the limit there, not the source's scan.
-In its profile, a third of the event loop's time went to growing the log's pending buffer, and 18% of the node's to parsing pages. Neither was changed.
+In its profile, a third of the event loop's time went to growing the log's pending buffer, and 18% of the node's to parsing pages. The buffer doubles since `b3b5935`, after which the catch-up was not measured.
 
 ## Limits
 
