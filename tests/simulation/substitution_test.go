@@ -288,3 +288,20 @@ func TestAtMostAQuarterOfTheNodesAreSubstituted(t *testing.T) {
 		}
 	})
 }
+
+func TestStallStartsNoRebuildOfIdleShards(t *testing.T) {
+	runSubstitutionTest(t, time.Minute, func(s *substitutionTest) {
+		s.stallDisk(s.nodes[0], 0, 3*time.Second)
+		// One write reveals the stall. The other shards of node a's primaries commit only the no-op of their next term.
+		for shard := range s.checker.state.IterateShards {
+			if shard.GetPrimary().NodeId == s.nodes[0].disk.nodeID {
+				s.startWrite(s.gateways[0], shard.Id-s.checker.state.Indices[indexName].FirstShardId, buildSource(s.allocateID()))
+				break
+			}
+		}
+		s.runFor(2 * time.Second)
+		s.requireNoRebuild()
+		s.requireLongestWait(2*time.Second, 100*time.Millisecond)
+		s.requireNoRebuild()
+	})
+}

@@ -32,10 +32,11 @@ func (m *CopyManager) createLogCopy(shard *protocol.Shard, id protocol.CopyID) {
 func (p *primary) planLogStart() []byte {
 	m := p.manager
 	hasBusyLogCopy := slices.ContainsFunc(p.followers, (*follower).isBusyLogCopy) // The leader replaces it if its disk is full.
-	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !p.needsSubstitute() || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
+	needsSubstitute := p.needsSubstitute()
+	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !needsSubstitute || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
 		return nil
 	}
-	if !p.config.UsesLogCopies() && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {
+	if !p.config.UsesLogCopies() && !needsSubstitute && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {
 		return nil
 	}
 	return p.getLineage().TruncateAfter(p.committed).EncodeLogStart()

@@ -6,10 +6,11 @@ import "slices"
 // Each such attempt can delay writes by FailureTimeout.
 const substitutionRetryFactor = 8
 
-// needsSubstitute reports whether the leader offers a log copy for a slow member, which the shard cannot spare otherwise.
+// needsSubstitute reports whether the leader offers a log copy for a slow member, for which the primary is waiting.
+// No request need be: a new term's no-op would otherwise fail the member, and start a rebuild.
 func (p *primary) needsSubstitute() bool {
 	return !p.config.UsesLogCopies() && p.manager.now >= p.nextSubstitutionTime && slices.ContainsFunc(p.followers, func(f *follower) bool {
-		return f.member != nil && p.manager.state.IsCopySubstituted(p.config, f.node)
+		return f.member != nil && f.isOutstanding() && p.manager.state.IsCopySubstituted(p.config, f.node)
 	})
 }
 
