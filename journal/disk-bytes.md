@@ -13,9 +13,9 @@ The slice's mean document has 900 bytes, so the clients write 39 MB/s. The rates
 |---|---|---|---|
 | Log records | 130 | 1.10 | The same, without compression |
 | Batch headers and padding | 11 | 0.09 | It falls to 2 MB/s when syncs are slow, because batches grow |
-| Log filler | 0 | 0 | Only while the log grows |
+| Log filler | 0 | 0 | Only while the log grows. A returned node deletes the segments of its outdated copies, and so fills 2 GiB again |
 | Flushes | 104 | 0.88 | The same, with S2 |
-| Merges, in tiers of six | 130, in waves of up to 530 | 1.1 | One rewrite when a partition closes: 75 |
+| Merges, in tiers of six | 120, in waves of up to 530 | 1.0 | One rewrite when a partition closes: 75 |
 | Manifests | 2 | 0.02 | |
 | Sync markers, file system and controllers | 15 | 0.13 | The disk's counter, less the above |
 | Reads of cold tables | 40 to 50 | | |
@@ -54,3 +54,19 @@ A rebuild of a shard that lacks a copy now keeps half of `--recovery-rate`, what
 
 **What remains.** The target reads every table that it keeps, to check its hash. That was twice the received bytes here, and on a full node it is the whole disk.
 Leaving the check to the scrub would be as safe as a catch-up from the log, but less safe than today, so it stays.
+
+## The return of the primaries
+
+[One run](tests/disk-space-and-placement.md) on 150 processes took 111 s to balance the primaries after a rack's return. That did not recur: 30 nodes on four cores took 2.0 and 2.1 s, and 70 took 2.9 s.
+The likely cause is a node that shed its primaries on that busy machine. It gets them back in up to eight steps, each after 3 to 30 s, and the scenario waits for every node. Nothing was changed.
+
+## Results
+
+At an eighth of the slice's size, on four busy cores, so that only the bytes mean something:
+
+| In 130 s, MB | Log | Flushes | Merges | Highest rate of merges, MB/s | Green after |
+|---|---|---|---|---|---|
+| Before | 1,770 | 1,530 | 1,774 | 66 | 28 s |
+| After | 1,802 | 1,540 | 1,200 | 44 | 11 s |
+
+That includes the rewrite of one closed partition per copy. The operations per CPU-second were 2,815 and 2,751, with other changes between the two.
