@@ -17,7 +17,7 @@ On 24 machines with one of three racks down, [the writes' p99 was over 20 s](whe
 No transition of the protocol changes. The Spin model already lets a primary create a log copy at any time, and replace any member with it, so it is unchanged. Only the reasons for these steps are new.
 [Failure detection](../docs/failure-detection.md#slow-members-that-a-shard-needs) has the rules.
 
-- The leader lists, in a slow node's verdict, the shards that should **substitute** a log copy for it. All policy is in `detector/substitution.go`. A primary only asks for the log copy with its next write, and holds back the slow copy.
+- The leader lists, in a slow node's verdict, the shards that should **substitute** a log copy for it. All policy is in `detector/substitution.go`. A primary only asks for the log copy once it waits for that member, and holds back the slow copy.
 - A stall of a node that cannot be declared down is itself a verdict. The probation of slow nodes, which doubles, then decides when the member returns. The node stays up, and follows the log.
 - While a log copy works, a copy on a running node counts as usable for the urgency of a rebuild. That also covers members that a primary has removed by its own timeout.
 - A node that is down is readmitted early only for a shard that can get no log copy.
@@ -37,10 +37,30 @@ No transition of the protocol changes. The Spin model already lets a primary cre
 - **A drain.** The draining primary's replacement joined before the slow member, released the log copy, and left both members in one rack. The drain now waits for the member.
 - **A promoted base copy** has its log copy in its own rack. The old primary, which was slow too, stayed out. It is now added back.
 - **A new leader** ended all substitutions, which cost another stall.
+- **Asking only while a request waits**, as for a failed member. Tests with 18 and 90 busy shards passed. With 1,100, a promoted idle shard timed out on its no-op, and was rebuilt at once in its primary's rack.
+  It then needed the slow copy for its second rack, and every stall cost 0.6 s again. The primary now asks whenever that member owes it a reply.
 
 ## Evidence
 
-In 2,000 seeds that have the new faults, the simulator substituted 747 members, promoted 235 of them, and added 186 back. Three mutations are caught: committing without the member before its removal, removing it before its log copy is verified, and keeping no base copy.
+These are model-run scenarios on nine processes with a rack down, 90 shards, 1,000 requests/s and 30 s of stalls of 0.2 to 3 s. `bb3a715e` and `d2d91955` ran at the same time on four cores of a busy machine, with data in memory, three times.
+No run lost a write or failed a request. Latencies are those of writes, in ms.
+
+| Stalling disks | | p99 | p99 after the first 4 s | Longest wait | Most rebuilds at once | Raft entries |
+|---|---|---|---|---|---|---|
+| One | Before | 369, 729, 399 | 10, 549, 4 | 1,294, 1,908, 1,300 | 5, 9, 5 | 50, 64, 46 |
+| | After | 16, 61, 5 | 9, 51, 3 | 766, 677, 729 | 0 | 14, 8, 8 |
+| Two in one rack | Before | 647, 631, 631 | 594, 586, 582 | 1,364, 1,374, 1,369 | 9, 12, 16 | 96, 113, 104 |
+| | After | 399, 432, 399 | 274, 228, 229 | 781, 740, 679 | 0 | 42, 50, 38 |
+| One in each rack | Before | 1,204, 1,204, 1,196 | 594, 500, 408 | 2,153, 2,126, 2,126 | 16, 16, 14 | 114, 94, 82 |
+| | After | **1,303, 1,253, 1,212** | **1,114, 1,114, 1,106** | 1,988, 1,920, 1,981 | 0 | **142, 162, 152** |
+
+The second disk of a rack got its verdict only after 4.7 s, because its first stall was shorter than the failure timeout. **With one disk in each rack, the result is worse.** A ninth of the shards has both complete copies on them.
+The old version probably escaped by rebuilding those nearly empty shards within a stall, which it cannot do with 13 GB.
+
+With 1,100 shards and 90 s of stalls, single runs of `28b1e27e` had a p99 of 21 ms with one disk, and of 84 ms with two in one rack. Their longest waits were 755 and 752 ms. The single node was rebuilt after the rebuild delay, and the two were not.
+With two, single writes still waited 0.6 s in seven later seconds. We have not found out why.
+
+In 8,000 seeds that have the new faults, before the fix for idle shards, the simulator substituted 3,157 members, promoted 875 slow base copies, and added 625 back. Three mutations are caught: committing without the member before its removal, removing it before its log copy is verified, and keeping no base copy.
 
 It has not been run on 24 machines.
 
@@ -50,4 +70,5 @@ It has not been run on 24 machines.
 - Each verdict needs a first stall, which delays writes. So does the first stall after the probation.
 - A slow base copy that succeeds a failed primary has its log copy in its own rack, until the old primary returns or a rebuild ends.
 - A slow node that has since been given more primaries, and then becomes much slower, is substituted only once it stalls for the failure timeout.
+- An urgent rebuild for a failed member on a live node may still choose the primary's rack. That now takes a shard without a log copy, such as an idle one on a node without a verdict.
 - A new leader starts the minute of each log copy again.
