@@ -10,6 +10,8 @@ These were written before the runs.
    Where does the time go then, and how far is each phase from the hardware's limit? One machine has a tenth of the necessary cores.
 3. The first run at that size collapsed through its handling of slow nodes, which has since been redesigned against a model. Does it stay stable on 24 real machines of varying speed, and what is the next limit?
    The cascade needed many nodes that share shards, and three machines did not show it.
+4. [Log copies now replace slow members](log-copies-for-slow-members.md), which nine processes with injected stalls confirmed at a small load. Do writes keep flowing with a rack down at the full load, where the stalls come from that load,
+   and a log copy adds to another node's? Do the backup and the catch-up finish then? The limit of a quarter of the nodes, and batches that touch nearly every node, need all 24.
 
 ## The main job at full size
 
