@@ -115,3 +115,20 @@ func TestCoreIsPure(t *testing.T) {
 		}
 	}
 }
+
+// The checks must not share a wrong assumption with the server. diskfault only intercepts system calls, and imports nothing itself.
+func TestAuditIsIndependentOfServer(t *testing.T) {
+	for directory, allowedImports := range map[string][]string{
+		"internal/tools/audit":     nil,
+		"internal/tools/diskfault": nil,
+		"tests/audit":              {"syncset/internal/tools/audit", "syncset/internal/tools/diskfault"},
+	} {
+		for filePath, file := range parseSources(t, directory) {
+			for _, spec := range file.Imports {
+				if imported := getImportPath(spec); strings.HasPrefix(imported, "syncset/") && !slices.Contains(allowedImports, imported) {
+					t.Errorf("%s imports %s, expected no package of this module but %v", filePath, imported, allowedImports)
+				}
+			}
+		}
+	}
+}

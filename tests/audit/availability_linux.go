@@ -3,9 +3,10 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
+
+	"syncset/internal/tools/audit"
 )
 
 // failoverTimeout is the time after a fault from which the other nodes must serve every shard.
@@ -13,20 +14,18 @@ const failoverTimeout = 3 * time.Second
 
 // recordInterval records the next duration as an interval of kind. Requests to faulty processes need no answer in it.
 func (d *faultDriver) recordInterval(kind string, duration time.Duration, faulty ...*process) {
-	interval := &operation{Kind: kind, Call: d.getTime()}
+	var faultyNodes []int
 	for node, p := range d.getProcesses(roleNode) {
 		if slices.Contains(faulty, p) {
-			interval.FaultyNodes = append(interval.FaultyNodes, node)
+			faultyNodes = append(faultyNodes, node)
 		}
 	}
-	time.Sleep(duration)
-	interval.Return = d.getTime()
-	d.addOperations(interval)
+	d.RecordInterval(kind, duration, faultyNodes)
 }
 
 func (d *faultDriver) recordFailover(faulty ...*process) {
 	time.Sleep(failoverTimeout)
-	d.recordInterval(kindFailedOver, 2*time.Second, faulty...)
+	d.recordInterval(audit.KindFailedOver, 2*time.Second, faulty...)
 }
 
 // runOutage fails a node or a rack, half of the time with the leader, for longer than --rebuild-delay.
@@ -88,29 +87,12 @@ func (d *faultDriver) stopMajority() (string, error) {
 // checkServiceWithoutMajority records an interval in which no request may wait long. With --untimed it instead waits until
 // every node and gateway has written to and read from every shard, which a slow machine cannot make fail.
 func (d *faultDriver) checkServiceWithoutMajority() error {
-	const probeKeyCount = 48
 	if !d.isUntimed {
-		d.recordInterval(kindNoMajority, 3*time.Second)
+		d.recordInterval(audit.KindNoMajority, 3*time.Second)
 		return nil
 	}
-	for node := range d.client.urls {
-		err := d.retryUntilSettled(func(int) error {
-			var writes []*operation
-			for _, index := range d.getPermanentIndices() {
-				for i := range probeKeyCount {
-					writes = append(writes, &operation{Kind: kindIndex, documentKey: documentKey{Index: index, ID: fmt.Sprint("probe-", i)}})
-				}
-			}
-			d.executeRequest(node, "5s", writes...)
-			if i := slices.IndexFunc(writes, func(o *operation) bool { return !o.isAcknowledged() }); i >= 0 {
-				return fmt.Errorf("no service without a controller majority (P5): %v", writes[i])
-			}
-			_, err := d.client.getCount(node, strings.Join(d.getPermanentIndices(), ","))
-			return err
-		})
-		if err != nil {
-			return err
-		}
+	if err := d.ProbeAllShards(); err != nil {
+		return fmt.Errorf("no service without a controller majority (P5): %w", err)
 	}
 	return nil
 }
@@ -123,13 +105,13 @@ func (d *faultDriver) runMajorityLoss() error {
 	}
 	// A failover can start between the health check and the fault. Its shard is not healthy in the sense of P5.
 	var copies []struct{ Index, Shard, State, Node string }
-	if err := d.client.getJSON(0, "/_cat/shards?format=json", &copies); err != nil {
+	if err := d.client.GetJSON(0, "/_cat/shards?format=json", &copies); err != nil {
 		return err
 	}
 	rack := d.getRackNodes(d.selectProcesses(roleNode, 1)[0].Rack)
 	hasMemberInRack := map[string]bool{}
 	for _, row := range copies {
-		if strings.Contains(row.Index, lifecycleIndexPart) {
+		if audit.IsTemporaryIndex(row.Index) {
 			continue
 		}
 		if row.State != "STARTED" {
@@ -149,6 +131,6 @@ func (d *faultDriver) runMajorityLoss() error {
 			return nil
 		}
 	}
-	d.recordInterval(kindRemovalBlocked, 3*time.Second)
+	d.recordInterval(audit.KindRemovalBlocked, 3*time.Second)
 	return nil
 }

@@ -10,18 +10,21 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"syncset/internal/tools/audit"
 )
 
 // faultDriver injects faults within the documented fault model, and adds them to the record.
 type faultDriver struct {
-	*recorder
+	*audit.Recorder
+	client        *audit.Client
+	options       *loadOptions
 	processes     []*process
 	usePartitions bool
 	scenarios     []scenario
 	random        *rand.Rand
 	blockedLinks  []link
-	snapshotCount int
-	erasure       *operation // nil until runForceMerge
+	erasure       *erasure // nil until runForceMerge
 	isUntimed     bool
 	hasLoadEnded  bool
 	// previousBinary is empty unless the run starts with an upgrade.
@@ -46,16 +49,13 @@ func (d *faultDriver) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(d.random.Int64N(int64(limit))))
 }
 
-func (d *faultDriver) recordFault(name string, targets []*process) *operation {
+func (d *faultDriver) recordFault(name string, targets []*process) (markComplete func()) {
 	var names []string
 	for _, p := range targets {
 		names = append(names, p.Name)
 	}
-	now := d.getTime()
-	slog.Info("fault", "name", name, "targets", names, "record_time", now)
-	fault := &operation{Kind: kindFault, documentKey: documentKey{ID: name}, Call: now, Return: now, Detail: fmt.Sprint(names)}
-	d.addOperations(fault)
-	return fault
+	slog.Info("fault", "name", name, "targets", names, "record_time", d.GetTime())
+	return d.RecordFault(name, fmt.Sprint(names))
 }
 
 func (d *faultDriver) startCluster() error {
@@ -90,10 +90,10 @@ func (d *faultDriver) removeFaults() error {
 // waitUntilHealthy returns once every node reports that all copies and controllers have caught up and no copy is moving.
 // The clients keep creating indices, each of which briefly lacks a primary, so until the load ends the nodes may report that at different times.
 func (d *faultDriver) waitUntilHealthy() error {
-	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), d.options.SettleTimeout)
 	defer cancel()
 	node := 0
-	return retryUntilSuccess(ctx, func() error {
+	return audit.RetryUntilSuccess(ctx, func() error {
 		for _, p := range d.processes {
 			if err := p.checkRunning(); err != nil {
 				cancel()
@@ -103,7 +103,7 @@ func (d *faultDriver) waitUntilHealthy() error {
 		if d.hasLoadEnded {
 			node = 0
 		}
-		for ; node < len(d.client.urls); node++ {
+		for ; node < len(d.client.URLs); node++ {
 			if err := d.checkHealth(node); err != nil {
 				return err
 			}
@@ -126,13 +126,13 @@ func (d *faultDriver) checkHealth(node int) error {
 	}
 	// The health in the status also counts recently failed requests, which every fault causes.
 	var health struct{ Status string }
-	if err := errors.Join(d.client.getJSON(node, "/_syncset/status", &status), d.client.getJSON(node, "/_cluster/health", &health)); err != nil {
+	if err := errors.Join(d.client.GetJSON(node, "/_syncset/status", &status), d.client.GetJSON(node, "/_cluster/health", &health)); err != nil {
 		return err
 	}
 	isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
 	isHealthy = isHealthy && (status.Health == "green" || len(status.Problems) > 0)
 	for _, problem := range status.Problems {
-		isHealthy = isHealthy && d.isProblemExpected(d.client.urls[node], problem.Description)
+		isHealthy = isHealthy && d.isProblemExpected(d.client.URLs[node], problem.Description)
 	}
 	for _, controller := range status.Controllers {
 		isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
@@ -169,9 +169,9 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"empty-disk", func() error { return d.runEmptyDisk(roleNode) }}, {"empty-disk", func() error { return d.runEmptyDisk(roleController) }},
 		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
 		{"large-updates", d.runLargeUpdates}, {"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
-		{"backup", d.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
+		{"backup", func() error { return d.RunBackup(d.getFaultSource()) }}, {"snapshot-series", d.runSnapshotSeries}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
 		{"recover-cluster-during-creation", d.runClusterRecoveryDuringCreation},
-		{"schedule", d.runScheduledBackup}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
+		{"schedule", func() error { return d.RunScheduledBackup(d.getFaultSource()) }}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
 		{"aliases", d.runAliasChanges},
 	}
 	if d.usePartitions {
@@ -198,7 +198,7 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 	}
 	for {
 		for _, i := range d.random.Perm(len(d.scenarios)) {
-			if !sleepFor(ctx, 500*time.Millisecond) {
+			if !audit.SleepFor(ctx, 500*time.Millisecond) {
 				return d.recordErasure()
 			}
 			if err := d.runScenario(d.scenarios[i]); err != nil {
@@ -211,16 +211,14 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 // runScenario runs s and then compares the copies, before a later rebuild can hide a difference. The comparison also
 // makes nodes detect corrupt files, so the cluster can need a second recovery.
 func (d *faultDriver) runScenario(s scenario) error {
-	slog.Info("scenario", "name", s.name, "record_time", d.getTime())
+	slog.Info("scenario", "name", s.name, "record_time", d.GetTime())
 	if err := errors.Join(s.run(), d.removeFaults()); err != nil {
 		return err
 	}
 	if err := d.waitUntilHealthy(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
-	defer cancel()
-	if err := d.verifyCopies(ctx, false); err != nil {
+	if err := d.CompareCopies(); err != nil {
 		return err
 	}
 	return d.waitUntilHealthy()

@@ -45,11 +45,11 @@ func (d *faultDriver) selectTargets() []*process {
 
 // findLeader returns the controller that a running node names as the leader, or nothing.
 func (d *faultDriver) findLeader() []*process {
-	leaders := make(chan string, len(d.client.urls))
-	for node := range d.client.urls {
+	leaders := make(chan string, len(d.client.URLs))
+	for node := range d.client.URLs {
 		go func() {
 			var rows []struct{ Node string }
-			if d.client.getJSON(node, "/_cat/cluster_manager?format=json", &rows) == nil && len(rows) == 1 {
+			if d.client.GetJSON(node, "/_cat/cluster_manager?format=json", &rows) == nil && len(rows) == 1 {
 				leaders <- rows[0].Node
 			}
 		}()
@@ -73,8 +73,7 @@ func (d *faultDriver) injectRandomFault(names ...string) error {
 }
 
 func (d *faultDriver) injectFault(name string, targets []*process) error {
-	fault := d.recordFault(name, targets)
-	defer func() { fault.Return = d.getTime() }()
+	defer d.recordFault(name, targets)()
 	var failures []error
 	for _, p := range targets {
 		failures = append(failures, p.checkRunning())

@@ -1,4 +1,4 @@
-// Command audit checks syncset's promises from outside. It imports no package of the product.
+// Command audit checks syncset's promises from outside. Its workloads and checks are those of internal/tools/audit.
 //
 //	audit record --url URL,... --duration 5m --output FILE   sends skewed load and records every result
 //	audit check FILE...                                      checks records against each promise
@@ -10,11 +10,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
 	"time"
+
+	"syncset/internal/tools/audit"
 )
 
 // commands maps each subcommand's name to its implementation.
@@ -37,16 +40,41 @@ func main() {
 	}
 }
 
+// loadOptions adds the flags from which audit.Options.Rate is derived.
+type loadOptions struct {
+	audit.Options
+	operationLimit int
+}
+
+// recordLoad runs the workload beside injectFaults, which must return with all faults removed after its context ends.
+// It then completes the record. Cancelling ctx only shortens the load.
+func recordLoad(ctx context.Context, recorder *audit.Recorder, duration time.Duration, injectFaults func(context.Context) error) error {
+	if err := recorder.StartLoad(ctx); err != nil {
+		return err
+	}
+	slog.Info("load started")
+	loadContext, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	err := injectFaults(loadContext)
+	slog.Info("load ended, reading back", "counts", recorder.GetCounts())
+	return errors.Join(err, recorder.FinishRecord(context.WithoutCancel(ctx)))
+}
+
+func (o *loadOptions) newRecorder(client *audit.Client) *audit.Recorder {
+	o.Rate = float64(o.operationLimit) / o.Duration.Seconds()
+	return audit.NewRecorder(client, o.Options)
+}
+
 // addLoadFlags defines the flags that record and run share.
 func addLoadFlags(flags *flag.FlagSet) *loadOptions {
 	options := &loadOptions{}
-	flags.DurationVar(&options.duration, "duration", time.Minute, "duration of the load")
-	flags.DurationVar(&options.settleTimeout, "settle-timeout", 5*time.Minute, "timeout of the setup, and of the final reads")
-	flags.IntVar(&options.clientCount, "clients", 48, "number of concurrent clients")
-	flags.IntVar(&options.shardCount, "shards", 6, "number of shards per index")
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "duration of the load")
+	flags.DurationVar(&options.SettleTimeout, "settle-timeout", 5*time.Minute, "timeout of the setup, and of the final reads")
+	flags.IntVar(&options.ClientCount, "clients", 48, "number of concurrent clients")
+	flags.IntVar(&options.ShardCount, "shards", 6, "number of shards per index")
 	flags.IntVar(&options.operationLimit, "operations", 400_000, "operations to spread over --duration; bounds the record's size")
-	flags.Uint64Var(&options.seed, "seed", 1, "seed of the workload and the faults")
-	flags.StringVar(&options.outputPath, "output", "audit.jsonl.gz", "file for the record")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and the faults")
+	flags.StringVar(&options.OutputPath, "output", "audit.jsonl.gz", "file for the record")
 	return options
 }
 
@@ -64,11 +92,14 @@ func runRecordCommand(ctx context.Context, arguments []string) error {
 	if *password == "" {
 		*password = os.Getenv("SYNCSET_PASSWORD")
 	}
-	client, err := newAPIClient(strings.Split(*urls, ","), *caFile, *user, *password)
+	client, err := audit.NewClient(strings.Split(*urls, ","), *caFile, *user, *password)
 	if err != nil {
 		return err
 	}
-	return newRecorder(client, *options).recordLoad(ctx, nil)
+	return recordLoad(ctx, options.newRecorder(client), options.Duration, func(ctx context.Context) error {
+		<-ctx.Done()
+		return nil
+	})
 }
 
 func runCheckCommand(_ context.Context, paths []string) error {
@@ -77,15 +108,8 @@ func runCheckCommand(_ context.Context, paths []string) error {
 	}
 	var failures []error
 	for _, path := range paths {
-		operations, err := readRecord(path)
-		if err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
-		}
-		fmt.Printf("%s: %s\n", path, summarizeRecord(operations))
-		result := checkRecord(operations)
-		if violationCount := result.printTo(os.Stdout); violationCount > 0 {
-			failures = append(failures, fmt.Errorf("%s has %d violations", path, violationCount))
-		}
+		_, err := audit.CheckFile(path, os.Stdout)
+		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
 }

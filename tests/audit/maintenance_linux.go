@@ -13,29 +13,28 @@ import (
 
 const erasureMarker = "Zq7Kx2Wv9Jm4Hb6Yt1Rc8Nd3Fg5Lp0Se"
 
-func (d *faultDriver) deleteResource(path string) error {
-	return d.sendOperatorRequest(http.MethodDelete, path, "", http.StatusNotFound)
-}
+// erasure describes the document that runForceMerge has deleted last.
+type erasure struct{ originalFileCount int }
 
-func (d *faultDriver) getErasureIndex() string { return d.prefix + lifecycleIndexPart + "erasure" }
+func (d *faultDriver) getErasureIndex() string { return d.GetTemporaryIndex("erasure") }
 
 // runForceMerge deletes a document that has the text erasureMarker, and merges all indices during faults.
 // It then erases the document while a node is down, which may only succeed if no node has a file with it.
 // Once that node has returned, the erasure must succeed under load.
 func (d *faultDriver) runForceMerge() error {
 	d.recordFault("forcemerge", nil)
-	path := fmt.Sprintf("/%s/_doc/%d?version_type=external_gte&version=", d.getErasureIndex(), d.lastValue.Add(1))
-	if err := d.sendOperatorRequest(http.MethodPut, path+"1", `{"marker":"`+erasureMarker+`"}`, http.StatusCreated); err != nil {
+	path := fmt.Sprintf("/%s/_doc/%d?version_type=external_gte&version=", d.getErasureIndex(), d.GetTime())
+	if err := d.SendOperatorRequest(http.MethodPut, path+"1", `{"marker":"`+erasureMarker+`"}`, http.StatusCreated); err != nil {
 		return err
 	}
-	d.erasure = &operation{Kind: kindErasure, Call: d.getTime(), CopyCount: len(findFilesWithText(d.getProcesses(roleNode), erasureMarker))}
-	go d.client.sendRequest(0, http.MethodPost, "/"+strings.Join(append(d.getPermanentIndices(), d.getErasureIndex()), ",")+"/_forcemerge", "")
+	d.erasure = &erasure{len(findFilesWithText(d.getProcesses(roleNode), erasureMarker))}
+	go d.client.SendRequest(0, http.MethodPost, "/"+strings.Join(append(d.GetPermanentIndices(), d.getErasureIndex()), ",")+"/_forcemerge", "")
 	d.sleepLogUniformly()
-	if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodDelete, path+"2", "", http.StatusNotFound)); err != nil {
+	if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.SendOperatorRequest(http.MethodDelete, path+"2", "", http.StatusNotFound)); err != nil {
 		return err
 	}
 	err := d.injectFault(faultKill, d.selectProcesses(roleNode, 1))
-	for _, node := range d.random.Perm(len(d.client.urls))[:2] {
+	for _, node := range d.random.Perm(len(d.client.URLs))[:2] {
 		_ = d.eraseDocuments(node) // a reported failure is correct
 	}
 	if err := errors.Join(err, d.removeFaults(), d.waitUntilHealthy()); err != nil {
@@ -49,12 +48,10 @@ func (d *faultDriver) eraseDocuments(node int) error {
 	var response struct {
 		Shards struct{ Failed int } `json:"_shards"`
 	}
-	if err := d.client.requestJSON(node, http.MethodPost, "/"+d.getErasureIndex()+"/_forcemerge", "", &response); err != nil || response.Shards.Failed > 0 {
+	if err := d.client.RequestJSON(node, http.MethodPost, "/"+d.getErasureIndex()+"/_forcemerge", "", &response); err != nil || response.Shards.Failed > 0 {
 		return errors.Join(err, fmt.Errorf("_forcemerge of %s has %d failures", d.getErasureIndex(), response.Shards.Failed))
 	}
-	erasure, paths := *d.erasure, findFilesWithText(d.getProcesses(roleNode), erasureMarker)
-	erasure.Return, erasure.Total, erasure.Detail = d.getTime(), len(paths), strings.Join(paths, " ")
-	d.addOperations(&erasure)
+	d.RecordErasure(d.erasure.originalFileCount, findFilesWithText(d.getProcesses(roleNode), erasureMarker))
 	return nil
 }
 
@@ -63,7 +60,7 @@ func (d *faultDriver) recordErasure() error {
 	if d.erasure == nil {
 		return nil
 	}
-	return d.retryUntilSettled(d.eraseDocuments)
+	return d.RetryUntilSettled(d.eraseDocuments)
 }
 
 // findFilesWithText cannot find text that is compressed. It ignores files that are deleted meanwhile.

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
+
+	"syncset/internal/tools/audit"
 )
 
 // runDrainCycle drains a node and undrains it, which starts rebalancing. It calls injectFaults right after each change.
@@ -17,7 +17,7 @@ func (d *faultDriver) runDrainCycle(injectFaults func() error) error {
 			return err
 		}
 		d.recordFault(step.name, targets)
-		if err := d.sendOperatorRequest(step.method, "/_syncset/nodes/"+targets[0].Name+"/drain", ""); err != nil {
+		if err := d.SendOperatorRequest(step.method, "/_syncset/nodes/"+targets[0].Name+"/drain", ""); err != nil {
 			return err
 		}
 		if err := errors.Join(injectFaults(), d.removeFaults()); err != nil {
@@ -55,7 +55,7 @@ func (d *faultDriver) runReplicaCountChange() error {
 	for _, replicaCount := range []int{1 + 2*d.random.IntN(2), 2} {
 		d.recordFault("replica_count", nil)
 		body := fmt.Sprintf(`{"number_of_replicas":%d}`, replicaCount)
-		if err := d.sendOperatorRequest(http.MethodPut, "/"+d.getRegisterIndex()+"/_settings", body); err != nil {
+		if err := d.SendOperatorRequest(http.MethodPut, "/"+d.GetRegisterIndex()+"/_settings", body); err != nil {
 			return err
 		}
 		d.sleepLogUniformly()
@@ -71,39 +71,46 @@ func (d *faultDriver) runControllerReplacement() error {
 	targets := d.selectProcesses(roleController, 1)
 	target := targets[0]
 	d.recordFault("controller_replacement", targets)
-	if err := d.sendOperatorRequest(http.MethodDelete, "/_syncset/controllers/"+target.Name, ""); err != nil {
+	if err := d.SendOperatorRequest(http.MethodDelete, "/_syncset/controllers/"+target.Name, ""); err != nil {
 		return err
 	}
 	if err := errors.Join(d.runFaultRounds(1, faultPause), target.replaceDisk(false), target.startChild()); err != nil {
 		return err
 	}
-	return d.sendOperatorRequest(http.MethodPost, "/_syncset/controllers?address=127.0.0.1:"+target.getInternalPort(), "")
+	return d.SendOperatorRequest(http.MethodPost, "/_syncset/controllers?address=127.0.0.1:"+target.getInternalPort(), "")
 }
 
-// runRevocation deletes a user while a node is down. The user has open connections, and uses them right afterwards.
-// All clients then send some of their requests as that user, until the next revocation.
+// runRevocation deletes a user while a node is down.
 func (d *faultDriver) runRevocation() error {
 	d.recordFault("revocation", nil)
-	revoked := *d.client
-	revoked.user, revoked.password = fmt.Sprint(d.prefix, "-revoked-", d.lastValue.Add(1)), rand.Text()
-	path := "/_syncset/users/" + revoked.user
-	if err := d.sendOperatorRequest(http.MethodPut, path, fmt.Sprintf(`{"password":%q,"grants":["write:*"]}`, revoked.password)); err != nil {
+	if err := d.RevokeUser(func() error { return d.injectFault(faultKill, d.selectProcesses(roleNode, 1)) }); err != nil {
 		return err
 	}
-	for node := range d.client.urls {
-		if err := d.retryUntilSettled(func(int) error { return revoked.getJSON(node, "/", &struct{}{}) }); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(d.injectFault(faultKill, d.selectProcesses(roleNode, 1)), d.deleteResource(path)); err != nil {
-		return err
-	}
-	d.revokedClient.Store(&revoked)
-	var group sync.WaitGroup
-	for node := range d.client.urls {
-		request := d.newWorkloadClient(d.random.Int()).newRevokedRequest()
-		group.Go(func() { d.executeRequest(node, "1s", request) })
-	}
-	group.Wait()
 	return d.runFaultRounds(1, faultKill, faultPause)
+}
+
+// getFaultSource returns rounds of faults that start at any step of a snapshot or a restore.
+func (d *faultDriver) getFaultSource() audit.FaultSource {
+	return audit.FaultSource{WaitUntilHealthy: d.waitUntilHealthy, InjectFaults: func() error {
+		d.sleepLogUniformly()
+		return d.runFaultRounds(1, faultKill, faultPause)
+	}}
+}
+
+func (d *faultDriver) runSnapshotSeries() error {
+	d.recordFault("snapshot_series", nil)
+	_, err := d.RunSnapshotSeries(audit.FaultSource{InjectFaults: d.runOverlappingFaults, WaitUntilHealthy: d.waitUntilHealthy})
+	return err
+}
+
+// runAliasChanges swaps an alias and blocks indices during overlapping faults, a drain, or the return of an old disk.
+func (d *faultDriver) runAliasChanges() error {
+	// Before the upgrade is finalized, the cluster refuses aliases.
+	if d.previousBinary != "" && !d.HasFault(audit.FaultFinalizeUpgrade) {
+		return nil
+	}
+	return d.RunAliasLoad(func() error {
+		injectors := []func() error{d.runOverlappingFaults, d.runOverlappingFaults, d.runFaultsDuringDrain, func() error { return d.runOldDisk(roleNode) }}
+		return errors.Join(injectors[d.random.IntN(len(injectors))](), d.removeFaults())
+	})
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"syncset/internal/tools/audit"
 )
 
 // runOverload adds unpaced clients while a rack runs for only a few percent of the time, so that its nodes refuse requests.
@@ -21,15 +23,7 @@ func (d *faultDriver) runOverload() error {
 	defer cancel()
 	var group sync.WaitGroup
 	defer group.Wait()
-	finalCount := d.operationCount.Load() + int64(min(operationLimit, d.options.operationLimit))
-	for range clientCount {
-		client := d.newWorkloadClient(d.random.Int())
-		group.Go(func() {
-			for ctx.Err() == nil && d.operationCount.Load() < finalCount {
-				client.sendOperations(client.newRequest()...)
-			}
-		})
-	}
+	group.Go(func() { d.RunUnpacedLoad(ctx, clientCount, min(operationLimit, d.options.operationLimit)) })
 	for range 20 {
 		for _, p := range targets {
 			p.sendSignal(syscall.SIGSTOP)
@@ -44,16 +38,10 @@ func (d *faultDriver) runOverload() error {
 }
 
 func (d *faultDriver) runLargeUpdates() error {
-	var group sync.WaitGroup
-	defer group.Wait()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	for range 3 {
-		client := d.newWorkloadClient(d.random.Int())
-		group.Go(func() { client.runLargeUpdateLoad(ctx) })
-	}
-	d.sleepUpTo(time.Second)
-	return d.runFaultRounds(2, faultKill, faultStop, faultPause)
+	return d.RunLargeUpdates(func() error {
+		d.sleepUpTo(time.Second)
+		return d.runFaultRounds(2, faultKill, faultStop, faultPause)
+	})
 }
 
 // runSlowNode pauses a node for 20 to 100 ms at a time, which is below the failure timeout. Meanwhile other processes
@@ -72,7 +60,7 @@ func (d *faultDriver) runSlowNode() error {
 	defer cancel()
 	group.Go(func() {
 		// The signals fail once another fault has killed the node, which ends its slowness.
-		for sleepFor(ctx, pauseDuration/8) && slow.Signal(syscall.SIGSTOP) == nil {
+		for audit.SleepFor(ctx, pauseDuration/8) && slow.Signal(syscall.SIGSTOP) == nil {
 			time.Sleep(pauseDuration)
 			_ = slow.Signal(syscall.SIGCONT)
 		}
@@ -96,8 +84,8 @@ func (d *faultDriver) runSlowNode() error {
 func (d *faultDriver) waitForSlownessVerdict(node int) {
 	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
 	defer cancel()
-	for sleepFor(ctx, 100*time.Millisecond) {
-		if _, content := d.client.sendRequest(node, http.MethodGet, "/_syncset/status", ""); bytes.Contains(content, []byte(" is slow: ")) {
+	for audit.SleepFor(ctx, 100*time.Millisecond) {
+		if _, content := d.client.SendRequest(node, http.MethodGet, "/_syncset/status", ""); bytes.Contains(content, []byte(" is slow: ")) {
 			d.recordFault("slowness_verdict", nil)
 			return
 		}

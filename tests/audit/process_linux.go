@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"syncset/internal/tools/audit"
 )
 
 const (
@@ -46,7 +48,7 @@ func createCluster(ctx context.Context, binary, directory string, port int, flag
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	var description struct{ Processes []*process }
-	err := retryUntilSuccess(ctx, func() error {
+	err := audit.RetryUntilSuccess(ctx, func() error {
 		if err := launcher.checkRunning(); err != nil {
 			cancel()
 			return err
@@ -133,7 +135,7 @@ func (p *process) pauseChild() error {
 	p.sendSignal(syscall.SIGSTOP)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	return retryUntilSuccess(ctx, func() error {
+	return audit.RetryUntilSuccess(ctx, func() error {
 		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.child.Process.Pid))
 		for _, path := range paths {
 			if status, _ := os.ReadFile(path); !strings.Contains(string(status), "State:\tT") {

@@ -1,9 +1,10 @@
 package main
 
 import (
-	"context"
 	"regexp"
 	"strings"
+
+	"syncset/internal/tools/audit"
 )
 
 var missingCopyPattern = regexp.MustCompile(`\* (\S+)/\d+: the in-sync copy on node \S+ is missing`)
@@ -18,14 +19,11 @@ func (d *faultDriver) runClusterRecovery() error {
 }
 
 func (d *faultDriver) eraseControllersBetweenCreations() error {
-	d.creationMutex.Lock()
-	defer d.creationMutex.Unlock()
+	defer d.SuspendIndexCreation()()
 	if err := d.waitUntilHealthy(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
-	defer cancel()
-	if err := d.verifyCopies(ctx, false); err != nil {
+	if err := d.CompareCopies(); err != nil {
 		return err
 	}
 	return d.eraseControllers()
@@ -46,24 +44,12 @@ func (d *faultDriver) runClusterRecoveryDuringCreation() error {
 		return err
 	}
 	for _, risk := range risks {
-		if d.hasAcknowledgedWrite(risk[1]) {
+		if d.HasAcknowledgedWrite(risk[1]) {
 			return err
 		}
 	}
 	d.recordFault("accept_data_loss", nil)
 	return d.recoverCluster("--accept-data-loss")
-}
-
-// hasAcknowledgedWrite ignores the writes before a deletion of index. One sequential client uses each deleted index.
-func (r *recorder) hasAcknowledgedWrite(index string) (hasWrite bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, o := range r.operations {
-		if o.Index == index && (o.isAcknowledged() || o.Kind == kindDeleteIndex && !o.isRefused()) {
-			hasWrite = o.isAcknowledged()
-		}
-	}
-	return hasWrite
 }
 
 // eraseControllers empties the disks of all controllers, right after another fault.
@@ -73,7 +59,7 @@ func (d *faultDriver) eraseControllers() error {
 	}
 	d.sleepLogUniformly()
 	controllers := d.getProcesses(roleController)
-	d.recordFault(faultRecoverCluster, controllers)
+	d.recordFault(audit.FaultRecoverCluster, controllers)
 	killProcesses(controllers)
 	for _, p := range controllers {
 		if err := p.replaceDisk(false); err != nil {
@@ -86,5 +72,5 @@ func (d *faultDriver) eraseControllers() error {
 func (d *faultDriver) recoverCluster(flags ...string) error {
 	node := d.getProcesses(roleNode)[0]
 	return runProgram("", d.binary, append([]string{"recover-cluster", "--controllers", node.getFlag("--controllers"), "--tls-dir", node.getFlag("--tls-dir"),
-		"--timeout", d.options.settleTimeout.String()}, flags...)...)
+		"--timeout", d.options.SettleTimeout.String()}, flags...)...)
 }

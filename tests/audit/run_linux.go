@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"syncset/internal/tools/audit"
 )
 
 func init() { commands["run"] = runLocalCommand }
@@ -33,7 +35,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	if *usePartitions && !isInOwnNamespace() {
 		return runInNewNamespace(ctx)
 	}
-	driver := &faultDriver{usePartitions: *usePartitions, isUntimed: *isUntimed, random: rand.New(rand.NewPCG(options.seed, 0))}
+	driver := &faultDriver{options: options, usePartitions: *usePartitions, isUntimed: *isUntimed, random: rand.New(rand.NewPCG(options.Seed, 0))}
 	if err := driver.selectScenarios(scenarioNames); err != nil {
 		return err
 	}
@@ -82,18 +84,18 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	if err != nil {
 		return err
 	}
-	client, err := newAPIClient(urls, filepath.Join(processes[0].getFlag("--tls-dir"), "ca.crt"), "admin", strings.TrimSpace(string(password)))
+	client, err := audit.NewClient(urls, filepath.Join(processes[0].getFlag("--tls-dir"), "ca.crt"), "admin", strings.TrimSpace(string(password)))
 	if err != nil {
 		return err
 	}
-	driver.recorder = newRecorder(client, *options)
+	driver.Recorder, driver.client = options.newRecorder(client), client
 	if err := driver.startCluster(); err != nil {
 		return err
 	}
-	recordError := driver.recordLoad(ctx, driver.injectFaults)
+	recordError := recordLoad(ctx, driver.Recorder, options.Duration, driver.injectFaults)
 	if driver.hasLoadEnded = true; recordError == nil {
 		recordError = driver.waitUntilHealthy()
 	}
 	killProcesses(processes)
-	return errors.Join(recordError, runCheckCommand(ctx, []string{options.outputPath}))
+	return errors.Join(recordError, runCheckCommand(ctx, []string{options.OutputPath}))
 }

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"syncset/internal/tools/audit"
 )
 
 // runUpgrade upgrades every process, rolls all of them back, upgrades them again and finalizes, each time in
@@ -35,8 +37,8 @@ func (d *faultDriver) runUpgrade() error {
 			}
 		}
 	}
-	d.recordFault(faultFinalizeUpgrade, nil)
-	go d.client.sendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
+	d.recordFault(audit.FaultFinalizeUpgrade, nil)
+	go d.client.SendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
 	d.sleepLogUniformly()
-	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""))
+	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.SendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""))
 }

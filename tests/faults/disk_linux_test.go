@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/devcluster"
 	"syncset/internal/wal"
 	"syncset/tests/testcluster"
@@ -59,7 +58,7 @@ func restoreFiller(content []byte, startOffset int) {
 func TestTornLogTail(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Options{})
-	node, _ := f.RequireCopies(chaos.IndexName, 0)
+	node, _ := f.RequireCopies(workloadIndex, 0)
 	// The sync marker never covers a batch that a power loss can tear.
 	markerPath := filepath.Join(node.DataDirectory, "log.synced")
 	earlierMarker, err := os.ReadFile(markerPath)
@@ -109,7 +108,7 @@ func TestBitFlipsAreRepaired(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, devcluster.Options{})
 			f.startWorkload()
-			node, _ := f.RequireCopies(chaos.IndexName, 0)
+			node, _ := f.RequireCopies(workloadIndex, 0)
 			originalIDs := f.listCopyIDs(node)
 			if test.needsFlush {
 				f.RequireNoError(node.Stop())

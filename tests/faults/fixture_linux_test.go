@@ -3,10 +3,13 @@ package faults
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"syncset/internal/service"
+	"syncset/internal/tools/audit"
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
@@ -14,18 +17,20 @@ import (
 )
 
 const (
-	shardCount  = 4
-	requestRate = 500
+	shardCount    = 4
+	requestRate   = 500
+	workloadIndex = "chaos"
 )
 
 type processes = []*devcluster.Process
 
-// fixture is a cluster behind a fault network, with the index chaos.IndexName.
+// fixture is a cluster behind a fault network, with the index workloadIndex.
 type fixture struct {
 	*testcluster.Cluster
-	t        *testing.T
-	network  *chaos.Network
-	workload *chaos.Workload
+	t          *testing.T
+	network    *chaos.Network
+	workload   *audit.Recorder
+	recordPath string
 }
 
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
@@ -34,7 +39,7 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Cleanup(f.network.Close)
 	options.Configure = f.network.AddProcess
 	f.Cluster = testcluster.Start(t, options)
-	f.RequireIndex(chaos.IndexName, shardCount, 2)
+	f.RequireIndex(workloadIndex, shardCount, 2)
 	return f
 }
 
@@ -42,11 +47,13 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 func (f *fixture) startWorkload() {
 	f.t.Helper()
 	var err error
-	f.workload, err = chaos.StartWorkload(f.Cluster.Cluster, chaos.WorkloadOptions{
-		Seed: 1, ShardCount: shardCount, Rate: requestRate, OutputDirectory: f.t.TempDir(),
+	f.recordPath = filepath.Join(f.t.TempDir(), chaos.HistoryFileName)
+	f.workload, err = chaos.NewRecorder(f.Cluster.Cluster, requestRate, audit.Options{
+		Duration: time.Minute, Seed: 1, ShardCount: shardCount, SingleIndex: workloadIndex, OutputPath: f.recordPath,
 	})
 	f.RequireNoError(err)
-	f.t.Cleanup(func() { f.RequireNoError(f.workload.Close()) })
+	f.RequireNoError(f.workload.StartLoad(f.t.Context()))
+	f.t.Cleanup(f.workload.StopLoad)
 	f.waitForWrites(200)
 }
 
@@ -72,8 +79,9 @@ func (f *fixture) requirePromises() {
 	f.t.Helper()
 	f.requireConvergence()
 	f.waitForWrites(50)
-	f.RequireNoError(f.workload.ReadBackKeys(f.t.Context()))
-	f.RequireNoError(f.workload.CheckHistory())
+	f.RequireNoError(f.workload.FinishRecord(f.t.Context()))
+	_, err := audit.CheckFile(f.recordPath, f.t.Output())
+	f.RequireNoError(err)
 	f.requireConvergence()
 }
 

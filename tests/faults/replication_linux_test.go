@@ -30,7 +30,7 @@ func getDocumentPath(shard int, id string, timeout time.Duration) string {
 	settings := &protocol.IndexSettings{ShardCount: shardCount, RoutingShardCount: document.GetDefaultRoutingShardCount(shardCount)}
 	for number := 0; ; number++ {
 		if routing := fmt.Sprint("routing-", number); int(document.GetShardNumber(settings, routing)) == shard {
-			return fmt.Sprintf("/%s/_doc/%s?routing=%s&timeout=%dms", chaos.IndexName, id, routing, timeout.Milliseconds())
+			return fmt.Sprintf("/%s/_doc/%s?routing=%s&timeout=%dms", workloadIndex, id, routing, timeout.Milliseconds())
 		}
 	}
 }
@@ -39,7 +39,7 @@ func TestReplyWaitsForRemovalAndStaleCopyIsNotPromoted(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Options{})
 	f.requireConvergence()
-	primary, replicas := f.RequireCopies(chaos.IndexName, 0)
+	primary, replicas := f.RequireCopies(workloadIndex, 0)
 	stale, current := replicas[0], replicas[1]
 	path := getDocumentPath(0, "scan", 50*time.Second)
 
@@ -76,7 +76,7 @@ func TestReplyWaitsForRemovalAndStaleCopyIsNotPromoted(t *testing.T) {
 		shortPath := getDocumentPath(0, "scan", 200*time.Millisecond)
 		f.requireNodeStatus(stale, http.MethodGet, shortPath, "", http.StatusServiceUnavailable)
 		f.requireNodeStatus(stale, http.MethodPut, shortPath, `{}`, http.StatusServiceUnavailable)
-		if promoted, _, err := f.FindCopies(t.Context(), chaos.IndexName, 0); err == nil {
+		if promoted, _, err := f.FindCopies(t.Context(), workloadIndex, 0); err == nil {
 			t.Fatalf("%s is primary, although only the stale copy is up", promoted.Name)
 		}
 	}
@@ -95,7 +95,7 @@ func TestDeposedPrimaryServesNothing(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	path := getDocumentPath(0, "scan", 50*time.Second)
 	f.RequireStatus(http.StatusCreated, http.MethodPut, path, `{"status":"in transit"}`)
-	deposed, replicas := f.RequireCopies(chaos.IndexName, 0)
+	deposed, replicas := f.RequireCopies(workloadIndex, 0)
 	heal := f.network.BlockBothWays(processes{deposed}, f.GetProcesses())
 	f.requireNodeStatus(replicas[0], http.MethodPut, path, scanSource, http.StatusOK)
 
@@ -119,11 +119,11 @@ func TestWithoutControllerMajority(t *testing.T) {
 	time.Sleep(observationPeriod)
 	f.waitForWrites(200)
 
-	primary, replicas := f.RequireCopies(chaos.IndexName, 0)
+	primary, replicas := f.RequireCopies(workloadIndex, 0)
 	failed := replicas[0]
 	var healthyShards []int
 	for shard := range shardCount {
-		if otherPrimary, otherReplicas := f.RequireCopies(chaos.IndexName, shard); otherPrimary != failed && !slices.Contains(otherReplicas, failed) {
+		if otherPrimary, otherReplicas := f.RequireCopies(workloadIndex, shard); otherPrimary != failed && !slices.Contains(otherReplicas, failed) {
 			healthyShards = append(healthyShards, shard)
 		}
 	}
@@ -155,15 +155,15 @@ func TestCutOffNodeServesEveryShard(t *testing.T) {
 			cutOff := members[0]
 			failedOverShard := -1
 			for shard := range shardCount {
-				if primary, _ := f.RequireCopies(chaos.IndexName, shard); primary == cutOff {
+				if primary, _ := f.RequireCopies(workloadIndex, shard); primary == cutOff {
 					failedOverShard = shard
 				}
 			}
 			if failedOverShard < 0 {
-				t.Fatalf("%s has no primary of %s", cutOff.Name, chaos.IndexName)
+				t.Fatalf("%s has no primary of %s", cutOff.Name, workloadIndex)
 			}
 			defer f.network.BlockBothWays(members, f.GetControllers())()
-			f.requireNodeStatus(others[0], http.MethodGet, "/_cluster/health/"+chaos.IndexName+"?wait_for_nodes=2&wait_for_status=yellow", "", http.StatusOK)
+			f.requireNodeStatus(others[0], http.MethodGet, "/_cluster/health/"+workloadIndex+"?wait_for_nodes=2&wait_for_status=yellow", "", http.StatusOK)
 			if stopsControllers {
 				devcluster.KillAll(f.GetControllers()...)
 			}
@@ -202,7 +202,7 @@ func TestRebuildUnderLoad(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, devcluster.Options{NodeFlags: []string{"--log-segment-size=64KiB", fmt.Sprint("--log-retention-size=", retentionSize)}})
 			f.startWorkload()
-			node, _ := f.RequireCopies(chaos.IndexName, 0)
+			node, _ := f.RequireCopies(workloadIndex, 0)
 			f.RequireNoError(removeNode(node))
 			f.writeLargeDocuments(4 * retentionSize)
 			f.waitForWrites(500)

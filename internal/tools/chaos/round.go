@@ -7,11 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"syncset/internal/core/document"
+	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
 	"syncset/internal/tools/devcluster"
 )
 
 const (
+	anyShard          = -1
 	maxFaultsPerRound = 3
 	// The gaps between faults and their durations straddle the default failure timeout.
 	maxFaultGap      = 900 * time.Millisecond
@@ -20,6 +23,8 @@ const (
 	longRoundPeriod   = 8
 	longFaultDuration = 6 * time.Second
 	lookupTimeout     = 200 * time.Millisecond
+	// Of additionalLoadPeriod rounds, one has alias changes and one has large updates.
+	additionalLoadPeriod = 6
 )
 
 // round is a group of overlapping faults that are undone together. It keeps within the fault model.
@@ -37,9 +42,20 @@ type round struct {
 
 func (r *runner) runRound(ctx context.Context) error {
 	current := &round{runner: r, targets: map[*devcluster.Process]bool{}, diskEffects: map[devcluster.Role]diskEffect{}}
-	err := current.injectFaults(ctx)
-	r.reportEvent("undo all faults")
-	if err = errors.Join(err, current.undoFaults(), r.cluster.TakeExitErrors()); err != nil || ctx.Err() != nil {
+	injectAndUndo := func() error {
+		err := current.injectFaults(ctx)
+		r.reportEvent("undo all faults")
+		return errors.Join(err, current.undoFaults(), r.cluster.TakeExitErrors())
+	}
+	r.roundCount++
+	runBesideFaults := func(injectFaults func() error) error { return injectFaults() }
+	switch r.roundCount % additionalLoadPeriod {
+	case 2:
+		runBesideFaults = r.recorder.RunAliasLoad
+	case 4:
+		runBesideFaults = r.recorder.RunLargeUpdates
+	}
+	if err := runBesideFaults(injectAndUndo); err != nil || ctx.Err() != nil {
 		return err
 	}
 	// Without convergence, the next round's faults interrupt this round's recovery.
@@ -87,11 +103,9 @@ func (r *round) injectRandomFault(ctx context.Context) error {
 		r.result.FaultCounts[chosen.name]++
 		if shard != anyShard {
 			description += fmt.Sprintf(" (%s led shard %d)", target.Name, shard)
-			stop, err := r.workload.AddLoad(target, shard)
-			if err != nil {
-				return err
-			}
-			r.addHeal(stop)
+			shardCount := uint32(r.options.ShardCount)
+			settings := &protocol.IndexSettings{ShardCount: shardCount, RoutingShardCount: document.GetDefaultRoutingShardCount(shardCount)}
+			r.addHeal(r.recorder.AddShardLoad(target.Index, func(id string) bool { return int(document.GetShardNumber(settings, id)) == shard }))
 		}
 		r.reportEvent(chosen.name + " " + description)
 		return nil
@@ -127,7 +141,7 @@ func (r *round) chooseTarget(ctx context.Context) (target *devcluster.Process, s
 	target, shard = candidates[r.random.IntN(len(candidates))], r.random.IntN(r.options.ShardCount)
 	switch percentile := r.random.IntN(100); {
 	case percentile < 50:
-		if primary, _, err := r.cluster.FindCopies(ctx, IndexName, shard); err == nil {
+		if primary, _, err := r.cluster.FindCopies(ctx, r.recorder.GetRegisterIndex(), shard); err == nil {
 			return primary, shard
 		}
 	case percentile < 65:

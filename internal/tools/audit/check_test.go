@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"io"
@@ -163,7 +163,7 @@ func TestAlteredRecordsFail(t *testing.T) {
 		{"no rollover history without a majority", checkPatternService, func(r *namedRecord) {
 			r.addOperation("fault", operation{Kind: kindFault})
 			r.addOperation("rollover", operation{Kind: kindHistory, documentKey: documentKey{Index: lifecycleIndexPart + "*"}, Status: 503})
-			r.addIntervalAround(kindNoMajority, "rollover")
+			r.addIntervalAround(KindNoMajority, "rollover")
 		}},
 		{"different copies", checkEqualCopies, func(r *namedRecord) { r.byName["verify"].Total = 1 }},
 		{"no final read", checkReadBack, func(r *namedRecord) { r.byName["final read"].IsFinal = false }},
@@ -180,9 +180,9 @@ func TestAlteredRecordsFail(t *testing.T) {
 		{"lost template", checkControlPlane, func(r *namedRecord) { r.setResult("template read", 404, revision{}) }},
 		{"refused template applied", checkControlPlane, func(r *namedRecord) { r.byName["unknown template"].Status = 503 }},
 		{"no final comparison", checkReadBack, func(r *namedRecord) { r.byName["verify"].IsFinal = false }},
-		{"no service after a failover", checkFailover, func(r *namedRecord) { r.addIntervalAround(kindFailedOver, "refused") }},
-		{"no service without a majority", checkNoMajority, func(r *namedRecord) { r.addIntervalAround(kindNoMajority, "refused") }},
-		{"acknowledgement without a removal", checkRemovalBlocked, func(r *namedRecord) { r.addIntervalAround(kindRemovalBlocked, "second") }},
+		{"no service after a failover", checkFailover, func(r *namedRecord) { r.addIntervalAround(KindFailedOver, "refused") }},
+		{"no service without a majority", checkNoMajority, func(r *namedRecord) { r.addIntervalAround(KindNoMajority, "refused") }},
+		{"acknowledgement without a removal", checkRemovalBlocked, func(r *namedRecord) { r.addIntervalAround(KindRemovalBlocked, "second") }},
 	})
 }
 

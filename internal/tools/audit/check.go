@@ -1,11 +1,27 @@
-package main
+package audit
 
 import (
 	"cmp"
+	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 )
+
+// CheckFile checks the record at path, and prints one line for each check. It returns the number of cases of each check.
+func CheckFile(path string, output io.Writer) (caseCounts map[string]int, err error) {
+	operations, err := readRecord(path)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	fmt.Fprintf(output, "%s: %s\n", path, summarizeRecord(operations))
+	result := checkRecord(operations)
+	if violationCount := result.printTo(output); violationCount > 0 {
+		err = fmt.Errorf("%s has %d violations", path, violationCount)
+	}
+	return result.caseCounts, err
+}
 
 // checkRecord checks operations against every promise.
 func checkRecord(operations []*operation) *report {
@@ -37,7 +53,7 @@ func hasDocumentedStatus(o *operation) bool {
 	case http.StatusOK, statusNoResponse:
 		return true
 	case http.StatusCreated, http.StatusConflict:
-		return o.isWrite()
+		return o.isWrite() && !o.RequiresDocument
 	case http.StatusNotFound:
 		if o.isNoopUpdate() {
 			return o.ErrorType == "document_missing_exception"
@@ -119,9 +135,11 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 			if write != nil && o.Kind != kindExport { // an export has no positions
 				addPosition(write, document, o)
 			}
-			if document.Patch == 0 {
-				r.expectTrue(checkSourceBytes, document.Checksum == computeChecksum(buildSource(document.Value)), "the %s %s at %d returned %+v", o.Kind, o.Via, o.Call, document)
+			buildContent := buildSource
+			if document.Patch != 0 {
+				buildContent = buildPadding
 			}
+			r.expectTrue(checkSourceBytes, document.Checksum == computeChecksum(buildContent(document.Value)), "the %s %s at %d returned %+v", o.Kind, o.Via, o.Call, document)
 		}
 	}
 	return applied

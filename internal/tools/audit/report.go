@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"cmp"
@@ -116,4 +116,30 @@ func summarizeRecord(operations []*operation) string {
 		}
 	}
 	return fmt.Sprintf("%d operations %v, faults %v", len(operations), outcomes, faults)
+}
+
+// OperationCounts counts reads and writes by outcome. A _bulk or _mget request has one for each item.
+type OperationCounts struct {
+	AcknowledgedWrites int `json:"acknowledged_writes"`
+	// Reads includes the writes that changed nothing, such as conflicts.
+	Reads      int `json:"reads"`
+	NotApplied int `json:"not_applied"`
+	Unknown    int `json:"unknown"`
+	Invalid    int `json:"invalid"`
+}
+
+func (c *OperationCounts) addOperation(o *operation) {
+	switch {
+	case !o.isRead() && !o.isWrite():
+	case !hasDocumentedStatus(o):
+		c.Invalid++
+	case o.isAcknowledged():
+		c.AcknowledgedWrites++
+	case o.isAnswered():
+		c.Reads++
+	case o.isRead() || o.isRefused():
+		c.NotApplied++
+	default:
+		c.Unknown++
+	}
 }

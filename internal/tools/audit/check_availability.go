@@ -1,10 +1,10 @@
-package main
+package audit
 
 import "slices"
 
 // checkIntervals checks the requests within the intervals that the fault driver recorded.
 func (r *report) checkIntervals(operations []*operation) {
-	checksByKind := map[string]string{kindNoMajority: checkNoMajority, kindRemovalBlocked: checkRemovalBlocked, kindFailedOver: checkFailover}
+	checksByKind := map[string]string{KindNoMajority: checkNoMajority, KindRemovalBlocked: checkRemovalBlocked, KindFailedOver: checkFailover}
 	for _, interval := range operations {
 		name, ok := checksByKind[interval.Kind]
 		if !ok {
@@ -16,9 +16,9 @@ func (r *report) checkIntervals(operations []*operation) {
 			if !o.isWithin(interval) || o.isOnLifecycleIndex() || slices.Contains(interval.FaultyNodes, o.Node) {
 				continue
 			}
-			if interval.Kind == kindRemovalBlocked && o.isWrite() {
+			if interval.Kind == KindRemovalBlocked && o.isWrite() {
 				r.expectTrue(name, !o.isAcknowledged(), "%v", o)
-			} else if interval.Kind != kindRemovalBlocked && (o.isWrite() || o.isRead()) {
+			} else if interval.Kind != KindRemovalBlocked && (o.isWrite() || o.isRead()) {
 				class := servedClass{node: o.Node, isWrite: o.isWrite()}
 				isServed[class] = isServed[class] || o.isAnswered()
 				r.expectTrue(name, !o.isUnserved(), "%v", o)
@@ -38,7 +38,7 @@ func (r *report) checkRolloverHistories(operations []*operation) {
 		if interval.Kind == kindFault {
 			fault = interval
 		}
-		if interval.Kind != kindNoMajority || fault == nil || slices.ContainsFunc(operations, func(o *operation) bool {
+		if interval.Kind != KindNoMajority || fault == nil || slices.ContainsFunc(operations, func(o *operation) bool {
 			return o.Kind == kindCreate && o.isOnLifecycleIndex() && !o.isAnswered() && o.Call <= fault.Return && o.Return >= fault.Call-unservedMicroseconds
 		}) {
 			continue

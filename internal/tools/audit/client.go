@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"context"
@@ -19,14 +19,16 @@ import (
 
 const clientTimeout = 8 * time.Second
 
-// apiClient sends operations to nodes. It never retries a write.
-type apiClient struct {
-	urls           []string
+// Client sends operations to nodes. It never retries a write.
+type Client struct {
+	// URLs has the nodes and gateways. A node in a method's parameters is an index into it.
+	URLs           []string
 	user, password string
 	httpClient     *http.Client
 }
 
-func newAPIClient(urls []string, caFile, user, password string) (*apiClient, error) {
+// NewClient returns a client of urls. caFile and user can be empty.
+func NewClient(urls []string, caFile, user, password string) (*Client, error) {
 	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: time.Second}).DialContext, MaxIdleConnsPerHost: 64}
 	if caFile != "" {
 		certificates, err := os.ReadFile(caFile)
@@ -38,17 +40,17 @@ func newAPIClient(urls []string, caFile, user, password string) (*apiClient, err
 			return nil, fmt.Errorf("--ca-file %s contains no PEM certificate", caFile)
 		}
 	}
-	return &apiClient{urls, user, password, &http.Client{Transport: transport, Timeout: clientTimeout}}, nil
+	return &Client{urls, user, password, &http.Client{Transport: transport, Timeout: clientTimeout}}, nil
 }
 
-// sendRequest returns the status and body, or statusNotSent or statusNoResponse and the error's text.
-func (c *apiClient) sendRequest(node int, method, path, body string) (int, []byte) {
+// SendRequest returns the status and body, or statusNotSent or statusNoResponse and the error's text.
+func (c *Client) SendRequest(node int, method, path, body string) (int, []byte) {
 	status, _, content := c.sendRequestForHeader(node, method, path, body)
 	return status, content
 }
 
-func (c *apiClient) sendRequestForHeader(node int, method, path, body string) (int, http.Header, []byte) {
-	request, err := http.NewRequestWithContext(context.Background(), method, c.urls[node]+path, strings.NewReader(body))
+func (c *Client) sendRequestForHeader(node int, method, path, body string) (int, http.Header, []byte) {
+	request, err := http.NewRequestWithContext(context.Background(), method, c.URLs[node]+path, strings.NewReader(body))
 	if err != nil {
 		return statusNotSent, nil, []byte(err.Error())
 	}
@@ -74,12 +76,14 @@ func (c *apiClient) sendRequestForHeader(node int, method, path, body string) (i
 	return response.StatusCode, response.Header, content
 }
 
-func (c *apiClient) getJSON(node int, path string, result any) error {
-	return c.requestJSON(node, http.MethodGet, path, "", result)
+// GetJSON is RequestJSON for a GET.
+func (c *Client) GetJSON(node int, path string, result any) error {
+	return c.RequestJSON(node, http.MethodGet, path, "", result)
 }
 
-func (c *apiClient) requestJSON(node int, method, path, body string, result any) error {
-	status, content := c.sendRequest(node, method, path, body)
+// RequestJSON decodes the response into result. It fails unless the status is 200.
+func (c *Client) RequestJSON(node int, method, path, body string, result any) error {
+	status, content := c.SendRequest(node, method, path, body)
 	if status != http.StatusOK {
 		return fmt.Errorf("%s %s: status %d: %s", method, path, status, content)
 	}
@@ -96,7 +100,7 @@ type documentResponse struct {
 	Term    int64                    `json:"_primary_term"`
 	Source  json.RawMessage          `json:"_source"`
 	Shards  struct{ Successful int } `json:"_shards"`
-	Found   bool
+	Found   *bool
 	Result  string
 	Status  int
 	Error   struct{ Type, Reason string }
@@ -120,9 +124,16 @@ type apiResponse struct {
 }
 
 func (d *documentResponse) getRevision() revision {
-	var fields struct{ Value, Patch int64 }
+	var fields struct {
+		Value, Patch int64
+		Padding      string
+	}
 	_ = json.Unmarshal(d.Source, &fields) // a wrong source fails the check of its checksum
-	return revision{Version: d.Version, SeqNo: d.SeqNo, Term: d.Term, Value: fields.Value, Patch: fields.Patch, Checksum: computeChecksum(string(d.Source))}
+	content := string(d.Source)
+	if fields.Patch != 0 {
+		content = fields.Padding
+	}
+	return revision{Version: d.Version, SeqNo: d.SeqNo, Term: d.Term, Value: fields.Value, Patch: fields.Patch, Checksum: computeChecksum(content)}
 }
 
 func (d *documentResponse) copyResultTo(o *operation, status int) {
@@ -138,9 +149,30 @@ func (d *documentResponse) copyResultTo(o *operation, status int) {
 	}
 }
 
+// checkForm marks o as malformed unless the result of one document has an id, and a "result" or "found" that agrees with its status.
+func (d *documentResponse) checkForm(o *operation) {
+	if !o.isAnswered() || o.ErrorType != "" || o.Status == http.StatusConflict {
+		return
+	}
+	var isConsistent bool
+	switch {
+	case o.isNoopUpdate():
+		isConsistent = d.Result == "noop"
+	case o.Kind == kindGet:
+		isConsistent = d.Found != nil && *d.Found == o.isSuccessful()
+	case o.Kind == kindDelete:
+		isConsistent = o.Status == http.StatusOK && d.Result == "deleted" || o.Status == http.StatusNotFound && d.Result == "not_found"
+	default:
+		isConsistent = o.Status == http.StatusOK && d.Result == "updated" || o.Status == http.StatusCreated && d.Result == "created"
+	}
+	if !isConsistent || d.ID == "" {
+		o.Status, o.Detail = statusMalformed, fmt.Sprintf("status %d has _id %q and result %q, or a wrong \"found\"", o.Status, d.ID, d.Result)
+	}
+}
+
 // exchange sends one request and gives its result to every operation. It returns the response if the status is 200.
-func (c *apiClient) exchange(operations []*operation, method, path, body string) *apiResponse {
-	status, content := c.sendRequest(operations[0].Node, method, path, body)
+func (c *Client) exchange(operations []*operation, method, path, body string) *apiResponse {
+	status, content := c.SendRequest(operations[0].Node, method, path, body)
 	var response apiResponse
 	if status == statusMalformed {
 		response.Error.Reason = string(content)
@@ -151,6 +183,9 @@ func (c *apiClient) exchange(operations []*operation, method, path, body string)
 	}
 	for _, o := range operations {
 		response.copyResultTo(o, status)
+	}
+	if strings.Contains(path, "/_doc") || strings.Contains(path, "/_create/") || strings.Contains(path, "/_update/") {
+		response.checkForm(operations[0])
 	}
 	if status != http.StatusOK {
 		return nil
@@ -186,7 +221,7 @@ func (o *operation) buildBody() string {
 	case kindShortenRetention:
 		return `{"index.retention":"10s"}`
 	case kindUpdate:
-		return `{"doc":{"patch":` + strconv.FormatInt(o.Written, 10) + `},"doc_as_upsert":true}`
+		return `{"doc":{"patch":` + strconv.FormatInt(o.Written, 10) + `},"doc_as_upsert":` + strconv.FormatBool(!o.RequiresDocument) + "}"
 	case kindIndex, kindCreate, kindAppend:
 		return buildSource(o.Written)
 	case kindRaiseMinimum:
@@ -211,7 +246,7 @@ func (o *operation) buildPath(infix, timeout string) string {
 	return "/" + o.Index + infix + url.PathEscape(o.ID) + "?" + query.Encode()
 }
 
-func (c *apiClient) sendSingle(o *operation, timeout string) {
+func (c *Client) sendSingle(o *operation, timeout string) {
 	route := routesByKind[o.Kind]
 	response := c.exchange([]*operation{o}, route.method, o.buildPath(route.infix, timeout), o.buildBody())
 	if response != nil && o.Kind == kindDeleteIndex && o.isSuccessful() && !response.Acknowledged {
@@ -222,19 +257,17 @@ func (c *apiClient) sendSingle(o *operation, timeout string) {
 	}
 }
 
-func (c *apiClient) sendNoopUpdate(o *operation, timeout string) {
+func (c *Client) sendNoopUpdate(o *operation, timeout string) {
 	response := c.exchange([]*operation{o}, http.MethodPost, o.buildPath("/_update/", timeout), `{"doc":{},"_source":true}`)
 	if response == nil {
 		return
 	}
 	response.Source = response.Get.Source
-	if o.revision = response.getRevision(); response.Result != "noop" {
-		o.Status, o.Detail = statusMalformed, "an empty update has the result "+response.Result
-	}
+	o.revision = response.getRevision()
 }
 
 // sendTemplateRequest writes or reads the version of the template that o.Index names.
-func (c *apiClient) sendTemplateRequest(o *operation, timeout string) {
+func (c *Client) sendTemplateRequest(o *operation, timeout string) {
 	method, body := http.MethodGet, ""
 	if o.Kind == kindPutTemplate {
 		method, body = http.MethodPut, fmt.Sprintf(`{"index_patterns":[%q],"version":%d}`, o.Index, o.Written)
@@ -264,7 +297,7 @@ func (o *operation) getBulkAction() string {
 	return o.Kind
 }
 
-func (c *apiClient) sendBulk(operations []*operation, timeout string) {
+func (c *Client) sendBulk(operations []*operation, timeout string) {
 	var body strings.Builder
 	for _, o := range operations {
 		fmt.Fprintf(&body, "{%q:%s}\n", o.getBulkAction(), o.buildMetadata())
@@ -285,13 +318,12 @@ func (c *apiClient) sendBulk(operations []*operation, timeout string) {
 		if item.Status == 0 {
 			item.Status = statusMalformed
 		}
-		if item.copyResultTo(o, item.Status); o.Via == viaNoopItem && o.isSuccessful() && item.Result != "noop" {
-			o.Status, o.Detail = statusMalformed, "an empty update has the result "+item.Result
-		}
+		item.copyResultTo(o, item.Status)
+		item.checkForm(o)
 	}
 }
 
-func (c *apiClient) sendMultiGet(operations []*operation, timeout string) {
+func (c *Client) sendMultiGet(operations []*operation, timeout string) {
 	var documents []string
 	for _, o := range operations {
 		documents = append(documents, o.buildMetadata())
@@ -302,12 +334,13 @@ func (c *apiClient) sendMultiGet(operations []*operation, timeout string) {
 	}
 	for i, document := range response.Docs {
 		status := http.StatusServiceUnavailable // an _mget item has no status of its own
-		if document.Found {
+		if document.Found != nil && *document.Found {
 			status = http.StatusOK
 		} else if document.Error.Type == "" || document.Error.Type == "index_not_found_exception" {
 			status = http.StatusNotFound
 		}
 		document.copyResultTo(operations[i], status)
+		document.checkForm(operations[i])
 	}
 }
 

@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"slices"
@@ -87,7 +87,7 @@ func TestAlteredFeatureRecordsFail(t *testing.T) {
 		{"expiry reported as a purge", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].ErrorType = causePurged }},
 		{"expiry reported as a purge in an upgrade", checkFeedCauses, func(r *namedRecord) {
 			r.byName["gone"].ErrorType = causePurged
-			r.addOperation("finalization", operation{Kind: kindFault, documentKey: documentKey{ID: faultFinalizeUpgrade}})
+			r.addOperation("finalization", operation{Kind: kindFault, documentKey: documentKey{ID: FaultFinalizeUpgrade}})
 		}},
 		{"413 of a feed page", checkStatuses, func(r *namedRecord) {
 			r.byName["last write"].Written, r.byName["gone"].Status = largeValueOffset, 413
@@ -116,7 +116,7 @@ func buildVersion3Record() *namedRecord {
 	r.addOperation("force", operation{Kind: kindIndex, documentKey: key, Written: 2, VersionType: versionTypeForce, ExternalVersion: 4, Status: 200, revision: forced.revision})
 	page.Hits = []hit{forced}
 	r.addOperation("page", page)
-	r.addOperation("recovery", operation{Kind: kindFault, documentKey: documentKey{ID: faultRecoverCluster}})
+	r.addOperation("recovery", operation{Kind: kindFault, documentKey: documentKey{ID: FaultRecoverCluster}})
 	r.addOperation("gone", operation{Kind: kindChanges, Batch: 1, documentKey: index, Status: 410, ErrorType: causeRestored})
 	r.addOperation("resumed page", page)
 

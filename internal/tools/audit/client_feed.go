@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 // feedConsumer follows the change feed of one index, with each page from another node.
 type feedConsumer struct {
-	*recorder
+	*Recorder
 	index string
 	// via is viaNow or empty.
 	via string
@@ -43,8 +43,8 @@ type feedPage struct {
 
 // requestPage returns one response, and its operation, which is not recorded yet.
 func (c *feedConsumer) requestPage(node int, query string) (*operation, *feedPage) {
-	o, page := &operation{Kind: kindChanges, documentKey: documentKey{Index: c.index}, Node: node, Via: c.via, Batch: c.id, Call: c.getTime()}, &feedPage{}
-	status, content := c.client.sendRequest(node, http.MethodGet, "/_syncset/changes/"+c.index+"?"+query, "")
+	o, page := &operation{Kind: kindChanges, documentKey: documentKey{Index: c.index}, Node: node, Via: c.via, Batch: c.id, Call: c.GetTime()}, &feedPage{}
+	status, content := c.client.SendRequest(node, http.MethodGet, "/_syncset/changes/"+c.index+"?"+query, "")
 	if (status == http.StatusOK || status == http.StatusGone) && json.Unmarshal(content, page) != nil ||
 		status == http.StatusGone && (page.ResumeCursor == "") != (page.Cause == causeRecreated) {
 		status = statusMalformed
@@ -57,7 +57,7 @@ func (c *feedConsumer) requestPage(node int, query string) (*operation, *feedPag
 		document.IsDeleted = change.Deleted
 		o.Hits = append(o.Hits, document)
 	}
-	o.Status, o.ErrorType, o.Return, o.IsCaughtUp = status, page.Cause, c.getTime(), page.IsCaughtUp
+	o.Status, o.ErrorType, o.Return, o.IsCaughtUp = status, page.Cause, c.GetTime(), page.IsCaughtUp
 	return o, page
 }
 
@@ -65,7 +65,7 @@ func (c *feedConsumer) requestPage(node int, query string) (*operation, *feedPag
 // After a 410 the consumer either continues from resume_cursor, or starts again.
 func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
 	if len(c.ranges) == 0 || c.ranges[0].cursor == "" {
-		c.id, c.ranges = c.lastValue.Add(1), []feedRange{{last: c.options.shardCount - 1}}
+		c.id, c.ranges = c.lastValue.Add(1), []feedRange{{last: c.options.ShardCount - 1}}
 	}
 	var merged, failed *operation
 	for i := 0; i < len(c.ranges) && failed == nil; i++ {
@@ -75,6 +75,9 @@ func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
 			query += fmt.Sprintf("&shard=%d-%d", part.first, part.last)
 		} else if part.cursor == "" && c.via == viaNow {
 			query += "&start=now"
+		}
+		if part.cursor != "" && rand.IntN(20) == 0 {
+			c.requestPage(node, query) // A consumer that is killed before it commits a page sends the same cursor again.
 		}
 		o, page := c.requestPage(node, query)
 		for _, change := range page.Changes {
@@ -121,10 +124,10 @@ func (c *feedConsumer) splitRange() {
 
 // followFeed reads pages until ctx ends. It sometimes pauses, so that the log is trimmed and documents expire meanwhile.
 func (c *feedConsumer) followFeed(ctx context.Context) {
-	for sleepFor(ctx, 100*time.Millisecond) {
-		_ = c.readPage(rand.IntN(len(c.client.urls)), []int{1, 10, 100, 500}[rand.IntN(4)], false) // the record has the result
+	for SleepFor(ctx, 100*time.Millisecond) {
+		_ = c.readPage(rand.IntN(len(c.client.URLs)), []int{1, 10, 100, 500}[rand.IntN(4)], false) // the record has the result
 		if rand.IntN(200) == 0 {
-			sleepFor(ctx, rand.N(2*shortRetention))
+			SleepFor(ctx, rand.N(2*shortRetention))
 		}
 		if rand.IntN(50) == 0 && len(c.ranges) > 0 {
 			c.splitRange()
@@ -133,19 +136,19 @@ func (c *feedConsumer) followFeed(ctx context.Context) {
 }
 
 // runStartNowLoad runs one short-lived consumer with start=now after another.
-func (r *recorder) runStartNowLoad(ctx context.Context, index string) {
-	for sleepFor(ctx, rand.N(4*time.Second)) {
+func (r *Recorder) runStartNowLoad(ctx context.Context, index string) {
+	for SleepFor(ctx, rand.N(4*time.Second)) {
 		consumerContext, cancel := context.WithTimeout(ctx, rand.N(shortRetention))
-		(&feedConsumer{recorder: r, index: index, via: viaNow}).followFeed(consumerContext)
+		(&feedConsumer{Recorder: r, index: index, via: viaNow}).followFeed(consumerContext)
 		cancel()
 	}
 }
 
 // finishFeeds lets each consumer catch up, and a new consumer of the same index too.
-func (r *recorder) finishFeeds(ctx context.Context, consumers []*feedConsumer) error {
+func (r *Recorder) finishFeeds(ctx context.Context, consumers []*feedConsumer) error {
 	var failures []error
 	for _, follower := range consumers {
-		for _, c := range []*feedConsumer{follower, {recorder: r, index: follower.index}} {
+		for _, c := range []*feedConsumer{follower, {Recorder: r, index: follower.index}} {
 			failures = append(failures, r.retryOnNodes(ctx, func(node int) error { return c.readPage(node, 200, true) }))
 		}
 	}
@@ -153,14 +156,14 @@ func (r *recorder) finishFeeds(ctx context.Context, consumers []*feedConsumer) e
 }
 
 // scrollIndex appends all documents of index to o.Hits, under the name o.Index. It retries each page on any node.
-func (r *recorder) scrollIndex(ctx context.Context, index string, o *operation) error {
+func (r *Recorder) scrollIndex(ctx context.Context, index string, o *operation) error {
 	path, body := "/"+index+"/_search?scroll=1m", `{"size":1000,"version":true,"sort":["_doc"]}`
 	for {
 		var page struct {
 			apiResponse
 			ScrollID string `json:"_scroll_id"`
 		}
-		if err := r.retryOnNodes(ctx, func(node int) error { return r.client.requestJSON(node, http.MethodPost, path, body, &page) }); err != nil {
+		if err := r.retryOnNodes(ctx, func(node int) error { return r.client.RequestJSON(node, http.MethodPost, path, body, &page) }); err != nil {
 			return err
 		}
 		if len(page.Hits.Hits) == 0 {
@@ -175,12 +178,12 @@ func (r *recorder) scrollIndex(ctx context.Context, index string, o *operation) 
 }
 
 // runScrollLoad scrolls through each permanent index about twice.
-func (r *recorder) runScrollLoad(ctx context.Context) {
-	indices := r.getPermanentIndices()
-	for i := 0; sleepFor(ctx, r.options.duration/time.Duration(3*len(indices))); i++ {
-		o := &operation{Kind: kindExport, Via: viaScroll, documentKey: documentKey{Index: indices[i%len(indices)]}, Call: r.getTime()}
+func (r *Recorder) runScrollLoad(ctx context.Context) {
+	indices := r.GetPermanentIndices()
+	for i := 0; SleepFor(ctx, r.options.Duration/time.Duration(3*len(indices))); i++ {
+		o := &operation{Kind: kindExport, Via: viaScroll, documentKey: documentKey{Index: indices[i%len(indices)]}, Call: r.GetTime()}
 		if r.scrollIndex(ctx, o.Index, o) == nil {
-			o.Return = r.getTime()
+			o.Return = r.GetTime()
 			r.addOperations(o)
 		}
 	}

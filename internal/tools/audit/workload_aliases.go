@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"context"
@@ -19,7 +19,7 @@ const (
 
 // aliasLoad moves one alias through numbered indices and blocks the earlier ones, while clients use the alias and the indices.
 type aliasLoad struct {
-	*recorder
+	*Recorder
 	alias string
 	// current is the number of the index that has the alias after the last committed swap.
 	current atomic.Int64
@@ -29,12 +29,12 @@ func (l *aliasLoad) getIndex(number int64) string { return fmt.Sprintf("%s-%04d"
 
 // recordRequest completes o with the result, and with the index that the response names.
 func (l *aliasLoad) recordRequest(o *operation, method, path, body string) *operation {
-	o.Alias, o.Call = l.alias, l.getTime()
+	o.Alias, o.Call = l.alias, l.GetTime()
 	l.pendingCounts[o.Node].Add(1)
-	status, content := l.client.sendRequest(o.Node, method, path, body)
+	status, content := l.client.SendRequest(o.Node, method, path, body)
 	l.pendingCounts[o.Node].Add(-1)
 	var response apiResponse
-	if o.Return = l.getTime(); status > 0 && json.Unmarshal(content, &response) != nil {
+	if o.Return = l.GetTime(); status > 0 && json.Unmarshal(content, &response) != nil {
 		status = statusMalformed
 	}
 	o.Status, o.ErrorType, o.Detail = status, response.Error.Type, response.Error.Reason
@@ -64,7 +64,7 @@ func (l *aliasLoad) listDocuments(node int, index string, isFinal bool) error {
 func isRemovedBySwap(number int64) bool { return number%4 == 2 }
 
 func (l *aliasLoad) runClient(ctx context.Context, c *workloadClient) {
-	for sleepFor(ctx, time.Duration(c.random.IntN(40))*time.Millisecond) {
+	for SleepFor(ctx, time.Duration(c.random.IntN(40))*time.Millisecond) {
 		o := &operation{Kind: c.selectKind(kindAliasWrite, kindAliasWrite, kindIndexWrite, kindAliasGet, kindAliasSearch), Node: c.selectNode()}
 		o.ID = fmt.Sprint(l.lastValue.Add(1))
 		timeout := "?timeout=" + c.selectKind("100ms", "1s", "5s")
@@ -85,7 +85,7 @@ func (l *aliasLoad) runClient(ctx context.Context, c *workloadClient) {
 func (l *aliasLoad) createIndex(number int64, aliases string) error {
 	body := `{"settings":{"number_of_shards":2},"aliases":{` + aliases + `}}`
 	// A repeated request finds the index, and gets a 400. After any other 400, the requests to the index fail their check.
-	return l.sendOperatorRequest(http.MethodPut, "/"+l.getIndex(number)+"?timeout=1s&wait_for_active_shards=0", body, http.StatusBadRequest)
+	return l.SendOperatorRequest(http.MethodPut, "/"+l.getIndex(number)+"?timeout=1s&wait_for_active_shards=0", body, http.StatusBadRequest)
 }
 
 // swapAlias returns once the alias has left the current index. It leaves half of the unacknowledged swaps at that, so
@@ -98,7 +98,7 @@ func (l *aliasLoad) swapAlias(c *workloadClient) error {
 	}
 	body := fmt.Sprintf(`{"actions":[%s,{"add":{"index":%q,"alias":%q}}]}`, removal, l.getIndex(number+1), l.alias)
 	defer l.current.Add(1)
-	return l.retryUntilSettled(func(node int) error {
+	return l.RetryUntilSettled(func(node int) error {
 		o := &operation{Kind: kindAliasSwap, documentKey: documentKey{Index: l.getIndex(number + 1)}, Node: node}
 		l.recordRequest(o, http.MethodPost, "/_aliases?timeout="+c.selectKind("30ms", "300ms", "2s"), body)
 		if !o.IsFenced && (!o.isSuccessful() || c.random.IntN(2) == 0) {
@@ -118,7 +118,7 @@ func (l *aliasLoad) runOperator(ctx context.Context, c *workloadClient) error {
 		}
 	}
 	for number := int64(0); number < maxAliasIndexCount; number++ {
-		if err := l.createIndex(number+1, ""); err != nil || !sleepFor(ctx, time.Duration(c.random.IntN(600))*time.Millisecond) {
+		if err := l.createIndex(number+1, ""); err != nil || !SleepFor(ctx, time.Duration(c.random.IntN(600))*time.Millisecond) {
 			return err
 		}
 		if err := l.swapAlias(c); err != nil {
@@ -126,7 +126,7 @@ func (l *aliasLoad) runOperator(ctx context.Context, c *workloadClient) error {
 		}
 		startListing(number)
 		startListing(number - 1)
-		if !isRemovedBySwap(number) && sleepFor(ctx, time.Duration(c.random.IntN(200))*time.Millisecond) {
+		if !isRemovedBySwap(number) && SleepFor(ctx, time.Duration(c.random.IntN(200))*time.Millisecond) {
 			o := &operation{Kind: kindWriteBlock, documentKey: documentKey{Index: l.getIndex(number)}, Node: c.selectNode()}
 			l.recordRequest(o, http.MethodPut, "/"+o.Index+"/_block/write?timeout=2s", "")
 			startListing(number)
@@ -135,10 +135,10 @@ func (l *aliasLoad) runOperator(ctx context.Context, c *workloadClient) error {
 	return nil
 }
 
-// recordAliasLoad runs an aliasLoad beside injectFaults, which must return with all faults removed.
-func (r *recorder) recordAliasLoad(injectFaults func() error) error {
+// RunAliasLoad runs an aliasLoad beside injectFaults, which must return with all faults removed.
+func (r *Recorder) RunAliasLoad(injectFaults func() error) error {
 	number := r.lastValue.Add(1)
-	l := &aliasLoad{recorder: r, alias: fmt.Sprint(r.prefix, "-alias-", number)}
+	l := &aliasLoad{Recorder: r, alias: fmt.Sprint(r.prefix, "-alias-", number)}
 	if err := l.createIndex(0, fmt.Sprintf("%q:{}", l.alias)); err != nil {
 		return err
 	}
@@ -155,11 +155,11 @@ func (r *recorder) recordAliasLoad(injectFaults func() error) error {
 	err = errors.Join(err, operatorError)
 	for number := int64(0); err == nil && number <= l.current.Load(); number++ {
 		if !isRemovedBySwap(number) || number == l.current.Load() {
-			err = l.retryUntilSettled(func(node int) error { return l.listDocuments(node, l.getIndex(number), true) })
+			err = l.RetryUntilSettled(func(node int) error { return l.listDocuments(node, l.getIndex(number), true) })
 		}
 	}
 	for number := int64(0); err == nil && number <= l.current.Load()+1; number++ {
-		err = l.sendOperatorRequest(http.MethodDelete, "/"+l.getIndex(number), "", http.StatusNotFound)
+		err = l.SendOperatorRequest(http.MethodDelete, "/"+l.getIndex(number), "", http.StatusNotFound)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"cmp"
@@ -42,6 +42,7 @@ func generateHistory(random *rand.Rand) []*operation {
 		} else if choice == 1 {
 			o.VersionType, o.ExternalVersion = client.selectKind("external", "external_gte"), max(1, state.version+random.Int64N(4)-1)
 		}
+		o.RequiresDocument = o.Kind == kindUpdate && random.IntN(2) == 0
 		next, status := evaluateWrite(state, o)
 		choice := random.IntN(5)
 		if choice > 0 {

@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"bufio"
@@ -14,7 +14,7 @@ import (
 	"strings"
 )
 
-const recordFormatVersion = 3
+const recordFormatVersion = 4
 
 const raisedMinimum = 3
 
@@ -23,7 +23,7 @@ const (
 	kindIndex            = "index"
 	kindCreate           = "create"
 	kindAppend           = "append" // an index request without an id
-	kindUpdate           = "update" // with doc_as_upsert
+	kindUpdate           = "update" // with doc_as_upsert, unless RequiresDocument is set
 	kindDelete           = "delete"
 	kindGet              = "get"
 	kindHistory          = "history"
@@ -41,9 +41,9 @@ const (
 	kindStaleCursor      = "stale_cursor" // a feed request with the cursor of a deleted index of the same name
 	kindVerify           = "verify"
 	kindFault            = "fault"
-	kindNoMajority       = "no_majority"     // an interval without a controller majority, with all nodes healthy
-	kindRemovalBlocked   = "removal_blocked" // an interval without a controller majority, with a failed member in every shard
-	kindFailedOver       = "failed_over"     // an interval after the failover from a fault that leaves every shard two members
+	KindNoMajority       = "no_majority"     // an interval without a controller majority, with all nodes healthy
+	KindRemovalBlocked   = "removal_blocked" // an interval without a controller majority, with a failed member in every shard
+	KindFailedOver       = "failed_over"     // an interval after the failover from a fault that leaves every shard two members
 	statusNoResponse     = 0                 // the request may have been received
 	statusNotSent        = -1                // the connection could not be established
 	statusMalformed      = -2                // the response does not have the documented form
@@ -89,9 +89,10 @@ const (
 	causeRecreated = "recreated"
 )
 
+// Names of the faults that change what the checks accept.
 const (
-	faultRecoverCluster  = "recover_cluster"
-	faultFinalizeUpgrade = "finalize_upgrade"
+	FaultRecoverCluster  = "recover_cluster"
+	FaultFinalizeUpgrade = "finalize_upgrade"
 )
 
 const historyPageSize = 3
@@ -115,8 +116,9 @@ type revision struct {
 	SeqNo   int64 `json:"seq_no,omitempty"`
 	Term    int64 `json:"term,omitempty"`
 	// Value and Patch identify the last full write and the last later update.
-	Value    int64  `json:"value,omitempty"`
-	Patch    int64  `json:"patch,omitempty"`
+	Value int64 `json:"value,omitempty"`
+	Patch int64 `json:"patch,omitempty"`
+	// Checksum covers the source. An update encodes the source again, so after one it covers only the padding.
 	Checksum uint32 `json:"checksum,omitempty"`
 	// IsDeleted marks a tombstone in the change feed.
 	IsDeleted bool `json:"is_deleted,omitempty"`
@@ -153,6 +155,8 @@ type operation struct {
 	RefusalStatus int `json:"refusal_status,omitempty"`
 	// IsInvalid gives the document a duplicate member name.
 	IsInvalid bool `json:"is_invalid,omitempty"`
+	// RequiresDocument makes an update fail if the document is missing.
+	RequiresDocument bool `json:"requires_document,omitempty"`
 	// Alias is set on the operations of an aliasLoad. IsFenced marks a change whose response says that every shard enforces it.
 	Alias    string `json:"alias,omitempty"`
 	IsFenced bool   `json:"is_fenced,omitempty"`
@@ -206,7 +210,7 @@ func (o *operation) isRefused() bool {
 
 func (k documentKey) isOnExpiringIndex() bool { return strings.HasSuffix(k.Index, expiringIndexSuffix) }
 
-func (o *operation) isOnLifecycleIndex() bool { return strings.Contains(o.Index, lifecycleIndexPart) }
+func (o *operation) isOnLifecycleIndex() bool { return IsTemporaryIndex(o.Index) }
 
 // String returns o as JSON.
 func (o *operation) String() string {
@@ -214,17 +218,20 @@ func (o *operation) String() string {
 	return string(text)
 }
 
-// buildSource returns the document for value. Any decoding and encoding would change its bytes. One in 499 is
-// up to 128 KiB long, so it spans storage blocks and network buffers.
+// buildSource returns the document for value. Any decoding and encoding would change its bytes.
 func buildSource(value int64) string {
-	paddingSize := int(value * value % 997)
+	return fmt.Sprintf(`{ "z":1.50, "value" :%d,"text":"\u00e9é\/<😀>","large":12345678901234567890123e0,"padding":"%s"}`, value, buildPadding(value))
+}
+
+// buildPadding returns text that differs between values. One in 499 is up to 128 KiB long, so it spans storage blocks and network buffers.
+func buildPadding(value int64) string {
+	size := int(value * value % 997)
 	if value >= largeValueOffset {
-		paddingSize = largePaddingSize
+		size = largePaddingSize
 	} else if value%499 == 0 {
-		paddingSize *= 128
+		size *= 128
 	}
-	return fmt.Sprintf(`{ "z":1.50, "value" :%d,"text":"\u00e9é\/<😀>","large":12345678901234567890123e0,"padding":"%s"}`,
-		value, strings.Repeat("x", paddingSize))
+	return strings.Repeat(fmt.Sprintf("%08x", uint32(value*2654435761)), size/8)
 }
 
 func computeChecksum(source string) uint32 { return crc32.ChecksumIEEE([]byte(source)) }

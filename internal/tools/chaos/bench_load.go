@@ -8,22 +8,9 @@ import (
 	"syncset/internal/tools/bench"
 )
 
-// finishLoad stops a load, reads back what it wrote, and checks every response that it got. If the
-// cluster has not converged, it must not need the cluster.
-type finishLoad func(ctx context.Context, isConverged bool) error
-
-// additionalLoads run beside the Workload through all faults. To test a feature under faults, add a
-// function that creates its index, starts its clients and returns their check.
-var additionalLoads = []func(context.Context, *runner) (finishLoad, error){
-	startParcelLoad,
-	startFeedLoad,
-	startRetentionLoad,
-	startSnapshotLoad,
-}
-
-// startParcelLoad runs the benchmark's workload and checks. Its volume fills tables and log segments,
-// and its histories read them back from the disk.
-func startParcelLoad(ctx context.Context, r *runner) (finishLoad, error) {
+// startBenchLoad adds the workload and checks of `syncset bench`. Its volume fills tables and log segments, and its
+// histories read them back from the disk. Unless the cluster has converged, finish does not need it.
+func (r *runner) startBenchLoad(ctx context.Context) (finish func(ctx context.Context, isConverged bool) error, err error) {
 	const rateDivisor, connectionCount, parcelCount = 5, 32, 2000
 	activeClient, clientError := r.cluster.GetClient(r.cluster.GetLoadTargets()...)
 	workload, err := bench.GetWorkload("lifecycle")

@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"bytes"
@@ -7,14 +7,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 )
 
-func (c *apiClient) sendSearch(operations []*operation, timeout, members string) *apiResponse {
+func (c *Client) sendSearch(operations []*operation, timeout, members string) *apiResponse {
 	return c.exchange(operations, http.MethodPost, "/"+operations[0].Index+"/_search?timeout="+timeout, `{"version":true,"seq_no_primary_term":true,`+members+"}")
 }
 
 // sendHistory reads a parcel's history. The status and total of a paged history are those of its last page.
-func (c *apiClient) sendHistory(o *operation, timeout string) {
+func (c *Client) sendHistory(o *operation, timeout string) {
 	size, paging := 10_000, ""
 	if o.Via == viaPages {
 		size = historyPageSize
@@ -36,34 +37,36 @@ func (c *apiClient) sendHistory(o *operation, timeout string) {
 }
 
 // sendIDSearch performs gets of one index, without routing, as one search.
-func (c *apiClient) sendIDSearch(operations []*operation, timeout string) {
+func (c *Client) sendIDSearch(operations []*operation, timeout string) {
 	var ids []string
 	for _, o := range operations {
 		ids = append(ids, o.ID)
 	}
 	values, _ := json.Marshal(ids) // strings only
-	response := c.sendSearch(operations, timeout, fmt.Sprintf(`"query":{"ids":{"values":%s}},"size":%d`, values, len(ids)))
+	response := c.sendSearch(operations, timeout, fmt.Sprintf(`"query":{"ids":{"values":%s}},"size":%d`, values, len(ids)+1))
 	if response == nil {
 		return
 	}
 	for _, o := range operations {
 		o.Status = http.StatusNotFound
 		for _, document := range response.Hits.Hits {
-			if document.ID == o.ID {
+			if document.ID == o.ID && o.Status == http.StatusNotFound {
 				document.copyResultTo(o, http.StatusOK)
+			} else if document.ID == o.ID || !slices.Contains(ids, document.ID) {
+				o.Status, o.Detail = statusMalformed, "a repeated or unrequested hit has the id "+document.ID
 			}
 		}
 	}
 }
 
-func (c *apiClient) getCount(node int, index string) (int, error) {
+func (c *Client) getCount(node int, index string) (int, error) {
 	var response struct{ Count int }
-	err := c.getJSON(node, "/"+index+"/_count", &response)
+	err := c.GetJSON(node, "/"+index+"/_count", &response)
 	return response.Count, err
 }
 
 // sendExport reads every page of every shard of o.Index. It fails if the index's _count changes meanwhile, as by expiry.
-func (c *apiClient) sendExport(o *operation, shardCount int) error {
+func (c *Client) sendExport(o *operation, shardCount int) error {
 	firstCount, err := c.getCount(o.Node, o.Index)
 	if err != nil {
 		return err

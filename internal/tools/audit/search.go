@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"cmp"
@@ -40,6 +40,7 @@ type searchState struct {
 type writeClass struct {
 	kind, versionType                            string
 	externalVersion, conditionVersion, readValue int64
+	requiresDocument                             bool
 }
 
 // findKeyViolation returns a description of why one key's operations are not linearizable, or "".
@@ -171,7 +172,7 @@ func (s *linearizationSearch) extendOrder(state keyState, isOrdered []byte) bool
 }
 
 func (s *linearizationSearch) getWriteClass(o *operation) writeClass {
-	class := writeClass{kind: o.Kind, versionType: o.VersionType, externalVersion: o.ExternalVersion}
+	class := writeClass{kind: o.Kind, versionType: o.VersionType, externalVersion: o.ExternalVersion, requiresDocument: o.RequiresDocument}
 	if o.Condition != nil {
 		class.conditionVersion = o.Condition.Version
 	}

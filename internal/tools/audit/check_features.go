@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"cmp"
@@ -77,7 +77,7 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 	deletesByKey, writeCountsByRouting := map[documentKey][]*operation{}, map[string]int{}
 	isRecovered := false
 	for _, o := range operations {
-		isRecovered = isRecovered || o.Kind == kindFault && o.ID == faultRecoverCluster
+		isRecovered = isRecovered || o.Kind == kindFault && o.ID == FaultRecoverCluster
 		switch {
 		case o.Kind == kindChanges && o.isSuccessful():
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
@@ -142,6 +142,12 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 						return latest[item.documentKey].Version, item.Kind == kindCreate
 					})
 					r.expectTrue(checkAtomicGroups, missing == nil, "the page at %d has %+v without %v", page.Call, change, missing)
+				}
+				if strings.HasPrefix(change.ID, pairPrefix) && writeCountsByRouting[change.Routing] <= page.Total {
+					for _, suffix := range pairSuffixes {
+						key := documentKey{change.Index, change.Routing, change.ID[:strings.LastIndex(change.ID, "-")] + suffix}
+						r.expectTrue(checkAtomicGroups, latest[key].Version >= change.Version, "the page at %d has %+v without %v", page.Call, change, key)
+					}
 				}
 			}
 			for ; page.IsCaughtUp && len(writes) > 0 && writes[0].Return < page.Call; writes = writes[1:] {

@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ type keyState struct {
 
 // evaluateWrite returns the state after o, and the status that o must get.
 func evaluateWrite(state keyState, o *operation) (keyState, int) {
-	isConflict := o.Kind == kindCreate && state.exists ||
+	isConflict := o.Kind == kindCreate && state.exists || o.RequiresDocument && !state.exists ||
 		o.Condition != nil && (!state.exists || state.version != o.Condition.Version) ||
 		o.VersionType == "external" && o.ExternalVersion <= state.version ||
 		o.VersionType == "external_gte" && o.ExternalVersion < state.version
