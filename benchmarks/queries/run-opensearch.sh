@@ -17,7 +17,7 @@ if [ "$(id -u)" = 0 ]; then # OpenSearch does not run as root.
 fi
 for i in 0 1 2; do
 	[ -z "${CORES:-}" ] || pin=(taskset -c "$((i * CORES))-$(((i + 1) * CORES - 1))")
-	OPENSEARCH_JAVA_HOME=$OPENSEARCH_PREFIX/lib/jvm OPENSEARCH_PATH_CONF=$directory/config OPENSEARCH_TMPDIR=$directory OPENSEARCH_JAVA_OPTS="-Xms${HEAP:-2g} -Xmx${HEAP:-2g}" \
+	OPENSEARCH_JAVA_HOME=$OPENSEARCH_PREFIX/lib/jvm OPENSEARCH_PATH_CONF=$directory/config OPENSEARCH_TMPDIR=$directory OPENSEARCH_JAVA_OPTS="-Xms${HEAP:-2g} -Xmx${HEAP:-2g} -Dopensearch.index.max_number_of_shards=3000" \
 		"${pin[@]}" "${user[@]}" "$home/bin/opensearch" -E node.name="node$i" -E path.data="$directory/data$i" -E path.logs="$directory/logs$i" -E network.host=127.0.0.1 \
 		-E http.port=$((port + i)) -E transport.port=$((port + 10 + i)) -E discovery.seed_hosts=127.0.0.1:$((port + 10)) -E cluster.initial_cluster_manager_nodes=node0 \
 		-E cluster.routing.allocation.node_initial_primaries_recoveries=200 -E cluster.max_shards_per_node=10000 -E cluster.routing.allocation.disk.threshold_enabled=false -E indices.memory.index_buffer_size=25% >"$directory/node$i.log" 2>&1 &
