@@ -47,6 +47,8 @@ var (
 	client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
 )
 
+const retryInterval = 20 * time.Millisecond
+
 func sendRequest(method, path string, body []byte) (status int, response gjson.Result) {
 	targets := strings.Split(*urls, ",")
 	request, err := http.NewRequestWithContext(context.Background(), method, targets[rand.IntN(len(targets))]+path, bytes.NewReader(body))
@@ -68,7 +70,7 @@ func sendRequest(method, path string, body []byte) (status int, response gjson.R
 
 // requireSuccess repeats a request that is refused for now.
 func requireSuccess(method, path string, body []byte) gjson.Result {
-	for ; ; time.Sleep(20 * time.Millisecond) {
+	for ; ; time.Sleep(retryInterval) {
 		status, response := sendRequest(method, path, body)
 		if status < 300 && !response.Get("errors").Bool() {
 			return response
@@ -113,9 +115,33 @@ func runOpenLoop(name string, rate float64, isDone func(elapsed time.Duration) b
 		1e3*(getCPUSeconds()-startCPU)/float64(count))
 }
 
+// writeBatch repeats only the refused items, since repeating the batch would multiply an overloaded cluster's work.
+func writeBatch(body []byte) (refusedCount int) {
+	for len(body) > 0 {
+		if refusedCount > 0 {
+			time.Sleep(retryInterval)
+		}
+		status, response := sendRequest("POST", "/scans/_bulk?filter_path=items.*.status", body)
+		lines, items := bytes.SplitAfter(body, []byte("\n")), response.Get("items.#.index.status").Array()
+		body = nil
+		for i := range len(lines) / 2 {
+			if len(items) > 0 {
+				status = int(items[i].Int())
+			}
+			if status == http.StatusTooManyRequests || status >= http.StatusInternalServerError {
+				body, refusedCount = append(append(body, lines[2*i]...), lines[2*i+1]...), refusedCount+1
+			} else if status >= http.StatusMultipleChoices || len(items) == 0 {
+				log.Fatalf("a batch returned %d: %.500s", status, response.Raw)
+			}
+		}
+	}
+	return refusedCount
+}
+
 func fillIndex() {
 	batchSize := *fillBatchSize
-	var nextNumber atomic.Int64
+	const progressInterval = 2_000_000
+	var nextNumber, refusedCount atomic.Int64
 	var writers sync.WaitGroup
 	startTime, startCPU := time.Now(), getCPUSeconds()
 	for range *writerCount {
@@ -126,13 +152,16 @@ func fillIndex() {
 				for number := end - batchSize; number < min(end, *documentCount); number++ {
 					body = appendScan(fmt.Appendf(body, `{"index":{"_id":"%x","routing":"P%d"}}`+"\n", mixBits(number), getParcel(number)), number)
 				}
-				requireSuccess("POST", "/scans/_bulk?filter_path=errors", body)
+				refusedCount.Add(int64(writeBatch(body)))
+				if end%progressInterval == 0 && end < *documentCount {
+					log.Printf("%d scans after %.0f s, cpu=%.1fus, refused=%d", end, time.Since(startTime).Seconds(), 1e6*(getCPUSeconds()-startCPU)/float64(end), refusedCount.Load())
+				}
 			}
 		})
 	}
 	writers.Wait()
 	count := float64(*documentCount)
-	fmt.Printf("fill: %.0f writes/s cpu=%.1fus\n", count/time.Since(startTime).Seconds(), 1e6*(getCPUSeconds()-startCPU)/count)
+	fmt.Printf("fill: %.0f writes/s cpu=%.1fus refused=%d\n", count/time.Since(startTime).Seconds(), 1e6*(getCPUSeconds()-startCPU)/count, refusedCount.Load())
 }
 
 // warmUp lets a JVM compile the code of each search.
