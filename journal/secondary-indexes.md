@@ -59,9 +59,45 @@ They ran one after the other, not alternately. OpenSearch 3.5.0 had 2 GiB of hea
 
 On 375 shards there, one pair of runs gave 51 µs for such a write without secondary indexes, and 70 with two. Charging the builder for each run's fsyncs made no difference that the noise let us see, so it was dropped.
 
+## Cheaper postings
+
+Two entries added 28% to the CPU time of a write. The profiles are of one node during batches of 1 KB on 375 shards, on four shared cores, and each is one run.
+
+| Share of the node's CPU time | With a one-pass extractor | After the change | Change |
+|---|---|---|---|
+| Skipping members that no entry uses | 3.2% | 1.4% | Vector instructions find the brackets of a container, and count the quotes between them |
+| Sorting | 2.8% | 1.4% | A radix sort, since the first eight bytes of most keys are equal |
+| Encoding keys into the list | 1.7% | 1.3% | The lists are pooled |
+| All work on postings | 18.0% | 15.4% | The latter includes 1.0% in merges, which the first run had not reached |
+
+We expected that to bring the cost below 20%. It did not: with eight cores for each node, a write took 60.8, 46.2, 50.2 µs without the entries, and 68.9, 65.4, 65.9 µs with them, so the medians differ by 31%.
+Writes without entries have become cheaper meanwhile, and the added time fell only from 16 to 15.7 µs. The added time on four cores was about 12 µs even before these changes. The probable rest is the second file of each flush, whose creation contends for the directory. That was not profiled.
+
+An indexed search also read the source of each hit that was among the best so far, and sorted its hits after each of a thousand copies. It now keeps those copies' views open, and reads the final hits. That gain was not measured by itself.
+
+## Comparison at 3,000 shards
+
+Both stores had three nodes on the same four cores of a busy machine, their data in memory, and 20 million scans of about 150 bytes without replicas. Each was filled once, OpenSearch first, and then searched three times at 2 searches a second, after a warm-up of 45 s.
+That rate overloaded OpenSearch, which had 8 GiB of heap for each node and no force merge. Our figures include idle time and merges: at 15 searches a second, an order took 48 ms and the newest scans 70 ms.
+
+| CPU time of all processes, ms | syncset | OpenSearch 3.5 |
+|---|---|---|
+| The 20 scans of an order | 163, 147, 167 | 1,973, 1,598, 1,547 |
+| A depot's newest 100 scans | 208, 218, 520 | 3,961, 3,288, 2,686 |
+| Its newest 5,000; its count; a histogram of its last hour; terms for that hour | 1,314; 1,447; 168; 200 | Not run |
+
+Our p99, which is the worst of 24 searches, was 37, 31, 32 ms for an order, and 71, **183**, **129** ms for the newest scans.
+
+With 24 shards x 3 and 800,000 scans of 1 KB, alternately on those cores, a write with two entries took 39.9, 36.8, 38.4 µs, and 258, 227, 353 µs in OpenSearch, which was not warmed up. That is 6.5, 6.2 and 9.2 times as much.
+OpenSearch's third run was repeated, because its data was deleted by mistake while it ran.
+
+**Three runs with 20 million scans and three copies failed.** None finished its fill in 170 s. The benchmark repeated a whole batch of 10,000 if one item was refused, and in a smaller run the nodes refused one item for every three written.
+That is the probable cause. It now repeats only the refused items.
+
 ## What remains
 
-- Nothing was measured with 20 million replicated scans of full size, or with OpenSearch on 3,000 shards. On 3,000 shards our two searches took 30 and 97 ms of CPU time, more than OpenSearch needs for 800,000 scans on 24 shards.
+- The p99 with 20 million scans and three copies, and the floods beside writes at that size, are unmeasured. The steps are `-shards 3000 -documents 20000000 -document-size 100 -batch-size 10000 create index fill order newest writes writes+newest writes writes+order`.
+- The first search after a long time without one indexes all write buffers of the primaries. Directly after the fill of 20 million, it took 4.6 s on the four cores, and the next 60 searches had a p99 of up to 236 ms beside the merges.
 - A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
 - A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy.
 - The planner has no statistics, so the order of the entries decides among unrelated ones.
