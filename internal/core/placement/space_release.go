@@ -11,15 +11,19 @@ import (
 // Members that no node can replace leave a full disk in batches, each of which frees the node's headroom. A repair must leave that
 // headroom, so it cannot return them. See journal/bugs/rebuild-fills-the-rest-of-a-zone.md.
 
-// settlingReportCount is the number of disk reports before a batch. The node deletes its unlisted copies meanwhile, and the
-// reports then agree with the heartbeats.
-const settlingReportCount = 2
+const (
+	// settlingReportCount is the number of disk reports before a batch, after which the reports agree with the heartbeats.
+	settlingReportCount = 2
+	// deletionReportCount applies instead while the node has an unlisted copy, which it deletes after a check of 5 s. That
+	// copy can belong to a batch of an earlier leader, or to one from before the disk briefly had space.
+	deletionReportCount = 12
+)
 
 // spaceRelease is the state of a node with a full disk.
 type spaceRelease struct {
 	// batch holds the members that leave, until their space is free.
 	batch map[protocol.CopyID]releasedCopy
-	// idleReportCount counts the reports since the disk filled, or since the last batch ended.
+	// idleReportCount counts the reports since a batch became necessary and possible.
 	idleReportCount int
 }
 
@@ -38,12 +42,28 @@ func (p *Planner) updateSpaceRelease(node *nodeEntry) {
 		return
 	}
 	maps.DeleteFunc(release.batch, func(id protocol.CopyID, released releasedCopy) bool { return !p.isReleasePending(node, id, released) })
-	if release.idleReportCount++; len(release.batch) == 0 && release.idleReportCount > settlingReportCount && !p.awaitsDiskReports() {
-		release.batch = p.chooseReleasedCopies(node)
+	if release.idleReportCount++; len(release.batch) == 0 && !p.awaitsDiskReports() {
+		switch batch := p.chooseReleasedCopies(node); {
+		case len(batch) == 0:
+			release.idleReportCount = 0 // While other members are down, the node deletes nothing either.
+		case release.idleReportCount > deletionReportCount, release.idleReportCount > settlingReportCount && !p.hasUnlistedCopy(node):
+			release.batch = batch
+		}
 	}
 	if len(release.batch) > 0 {
 		release.idleReportCount, p.needsRepairPass = 0, true
 	}
+}
+
+// hasUnlistedCopy reports whether the latest disk report of node has a copy that no shard lists.
+func (p *Planner) hasUnlistedCopy(node *nodeEntry) bool {
+	unlistedSizes := maps.Clone(node.disk.GetCopySizes())
+	for id := range node.shards {
+		for listed := range p.state.GetShard(id).IterateCopies {
+			delete(unlistedSizes, listed.Id)
+		}
+	}
+	return len(unlistedSizes) > 0
 }
 
 // isReleasePending reports whether the copy has yet to leave, or its node is about to delete it.

@@ -68,6 +68,18 @@ func (m *fillingModel) runSeconds(secondCount int) {
 	}
 }
 
+func (m *fillingModel) restartDeletionDelays() {
+	for _, stored := range m.storedCopies {
+		stored.unlistedReportCount = 0
+	}
+}
+
+func (m *fillingModel) setLiveness(id protocol.NodeID, isAlive bool) {
+	m.applyChanges(&protocol.Change{Operation: &protocol.Change_SetLiveness{
+		SetLiveness: &protocol.Liveness{NodeId: id, Incarnation: m.state.Nodes[id].Incarnation, IsAlive: isAlive},
+	}})
+}
+
 func (m *fillingModel) setShardSizes(getSize func(protocol.ShardID) int64) {
 	for shard := range m.state.IterateShards {
 		m.shardSizes[shard.Id] = getSize(shard.Id)
@@ -115,6 +127,46 @@ func TestFullNodeWithoutAReplacementGivesUpOnlyItsLargestCopies(t *testing.T) {
 	m.capacities[1] *= 2
 	m.runSeconds(5)
 	m.requireShortShards()
+}
+
+// The node deletes the first batch only after a delay, during which the planner forgets that batch.
+func TestInterruptedReleaseTakesNoSecondBatch(t *testing.T) {
+	for name, interruptRelease := range map[string]func(*fillingModel){
+		"leader change": (*fillingModel).replaceLeader,
+		"node restart": func(m *fillingModel) {
+			m.restartDeletionDelays()
+			m.planner.SetNodeCondition(1, placement.NodeCondition{})
+		},
+		"outage of another member": func(m *fillingModel) {
+			m.setLiveness(2, false)
+			for range 20 {
+				m.restartDeletionDelays()
+				m.runSeconds(1)
+			}
+			m.setLiveness(2, true)
+		},
+		"disk that has space for one report": func(m *fillingModel) { m.planner.SetNodeCondition(1, healthyCondition) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newFillingModel(t, 20, 20_000, 100_000, 100_000)
+			m.setShardSizes(func(id protocol.ShardID) int64 { return testCopySize + int64(id) })
+			m.runSeconds(5)
+			m.requireShortShards(18, 19, 20)
+			interruptRelease(m)
+			for range 30 {
+				m.runSeconds(1)
+				m.requireShortShards(18, 19, 20)
+			}
+		})
+	}
+}
+
+func TestUnlistedCopyThatStaysOnlyDelaysARelease(t *testing.T) {
+	m := newFillingModel(t, 20, 20_000, 100_000, 100_000)
+	m.setShardSizes(func(id protocol.ShardID) int64 { return testCopySize + int64(id) })
+	m.storedCopies[1000] = &storedCopy{copyLocation: copyLocation{shardID: 1, nodeID: 1}, unlistedReportCount: -1000}
+	m.runSeconds(15)
+	m.requireShortShards(17, 18, 19, 20)
 }
 
 func TestCopiesStayOnAFullDiskIfTheirDeletionWouldNotFreeIt(t *testing.T) {
