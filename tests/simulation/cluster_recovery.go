@@ -142,7 +142,7 @@ func (c *checker) recordRecoveredState() {
 	}
 }
 
-// isRevivedByOldDisks reports whether a deleted shard has copies on several nodes, all of which lack a committed entry. rollBackNode limits
+// isRevivedByOldDisks reports whether all copies of a deleted shard lack a committed entry, and several are on old disks. rollBackNode limits
 // the old disks only of the shards that exist, and no recovery can tell that every copy is old.
 func (c *checker) isRevivedByOldDisks(id protocol.ShardID) bool {
 	committed := c.getHistory(id).committed
@@ -158,7 +158,9 @@ func (c *checker) isRevivedByOldDisks(id protocol.ShardID) bool {
 			if stored.GetPosition().Compare(committed[len(committed)-1].Position) >= 0 {
 				return false
 			}
-			holders[nodeID] = true
+			if c.world.nodesByID[nodeID].wasRolledBack {
+				holders[nodeID] = true
+			}
 		}
 	}
 	return len(holders) >= 2

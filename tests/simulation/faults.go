@@ -350,6 +350,7 @@ func (w *world) rollBackNode(n *node) {
 	if w.oldNodes = append(others, n); slices.ContainsFunc(others, w.hasAnyCopy) && w.hasAnyCopy(n) {
 		w.countEvent("old disks in different shards")
 	}
+	n.wasRolledBack = true
 	w.countEvent("node rolled back")
 	w.writeTrace("%s gets an old disk", n.name)
 	w.restartMachine(n.machine, func() { n.disk = n.image.cloneDurableState() })

@@ -20,6 +20,8 @@ type node struct {
 	isDiskFull    bool
 	// hasReportedFullDisk is never reset, since a leader can act on an old report.
 	hasReportedFullDisk bool
+	// wasRolledBack is never reset either: a copy of a deleted shard does not catch up.
+	wasRolledBack bool
 	costs
 	// running is nil while the node is down.
 	running *nodeProcess
