@@ -56,6 +56,11 @@ func listPrefixCopies(intact []reportedCopy) (copies []*protocol.Copy) {
 	return copies
 }
 
+// AwaitsAttachedLogCopy reports whether no promotion has followed attachLogCopy yet.
+func AwaitsAttachedLogCopy(shard *protocol.Shard) bool {
+	return shard.UsesLogCopies() && shard.GetPrimary().GetVerifiedIncarnation() == 0
+}
+
 // attachLogCopy follows an operator's command that has given the term to a complete copy which lacks entries of source. The command's
 // trust passes to source, which becomes the only verified member, and the term loses its owner. The ordinary promotion therefore makes
 // the complete copy fetch those entries first. The other members are witnesses for a candidate that reaches sourceEnd, unless that is zero.

@@ -108,7 +108,7 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	e.completeHandoff(shard)
 	oldPrimary, candidate := shard.GetPrimary(), shard.FindMember(promotion.CandidateCopyId)
 	isVerified := candidate != nil && e.IsCopyVerified(candidate)
-	followsAttachment := shard.UsesLogCopies() && oldPrimary.VerifiedIncarnation == 0
+	followsAttachment := AwaitsAttachedLogCopy(shard)
 	admitBaseCopy(shard, promotion.CandidateCopyId)
 	if followsAttachment {
 		shard.Recovering = nil // A candidate of attachLogCopy can have entries that the new primary lacks, and must not catch up.

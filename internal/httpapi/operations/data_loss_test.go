@@ -28,6 +28,18 @@ func TestKeptCopyOfAnUnavailableShardIsNotCalledDamaged(t *testing.T) {
 	}
 }
 
+func TestDamagedKeptCopyWithoutAPositionIsReported(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		Version: 1, LastShardId: 1, Nodes: []*protocol.Node{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2", IsAlive: true}},
+		Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+		Shards:  []*protocol.Shard{{Id: 1, PrimaryCopyId: 3, LastKeptCopyId: 2, InSync: []*protocol.Copy{{Id: 3, NodeId: 1}}}},
+	})
+	problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2, IsDamaged: true}}}})
+	if len(problems) != 1 || !strings.HasSuffix(problems[0].Description, "keeps copies from before accept-data-loss on n2.") {
+		t.Errorf("problems=%v, expected the kept copy on n2", problems)
+	}
+}
+
 func TestKeptCopyWithTheIDOfAnotherNodesCopyIsReported(t *testing.T) {
 	for _, isMemberDamaged := range []bool{false, true} {
 		state := cluster.BuildState(&protocol.StateDelta{
@@ -81,6 +93,33 @@ func TestStatusAdvisesRepeatingAnAcceptanceAfterARestartOfItsLogCopy(t *testing.
 	const expected = "Repeat `syncset accept-data-loss --index scans --shard 0 --node n1`."
 	if len(problems) != 1 || problems[0].Remedy != expected || !strings.Contains(problems[0].Description, "n1 restarted") {
 		t.Errorf("problems=%v, expected the restart of n1 and the remedy %q", problems, expected)
+	}
+}
+
+// accept-data-loss has chosen n1, which was lost before its fetch from n4. The copy on n2 ends before log_start, so another command
+// would lose the log copy's writes. The former primary on n3 has them all.
+func TestStatusNamesTheStoppedCandidatesOfAPendingFetch(t *testing.T) {
+	const command = "`syncset accept-data-loss --index scans --shard 0 --node n2`"
+	for logCopyIncarnation, expected := range map[uint64]string{
+		4: "Start n1, n3. Only if the disks with the other copies are lost: " + command + ".",
+		5: "Start n1, n3 if you can, because their copies may have more writes. The status then gives the command to repeat. Otherwise run " + command + ".",
+	} {
+		state := cluster.BuildState(&protocol.StateDelta{
+			Version: 1, LastShardId: 1, Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+			Nodes: []*protocol.Node{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2", IsAlive: true}, {Id: 3, Name: "n3"}, {Id: 4, Name: "n4", IsAlive: true, Incarnation: logCopyIncarnation}},
+			Shards: []*protocol.Shard{{
+				Id: 1, PrimaryCopyId: 1, PrimaryTerm: 2, HistoryId: 2, LastKeptCopyId: 4, LogStart: lineage.Lineage{Last: protocol.Position{Term: 1, SeqNo: 5}}.EncodeLogStart(),
+				InSync:     []*protocol.Copy{{Id: 1, NodeId: 1}, {Id: 4, NodeId: 4, IsLogCopy: true, VerifiedIncarnation: 4}},
+				Recovering: []*protocol.Copy{{Id: 2, NodeId: 2}, {Id: 3, NodeId: 3}},
+			}},
+		})
+		problems := (&Status{}).findUnavailableShards(&cluster.Observation{State: state, HasLeader: true}, map[protocol.NodeID]*service.NodeReport{
+			2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2, LastTerm: 1, LastSeqNo: 3}}},
+			4: {Copies: []service.CopyReport{{Shard: 1, Copy: 4, LastTerm: 1, LastSeqNo: 9}}},
+		})
+		if len(problems) != 1 || problems[0].Remedy != expected {
+			t.Errorf("logCopyIncarnation=%d: problems=%v, expected the remedy %q", logCopyIncarnation, problems, expected)
+		}
 	}
 }
 

@@ -34,11 +34,14 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 			problems = append(problems, Problem{
 				fmt.Sprintf("Shard %s/%s has no primary, because %s restarted after accept-data-loss, before another copy caught up.",
 					index.Name, number, view.Nodes[restarted.NodeId].Name),
-				"Repeat " + target.formatCommand([]string{number}) + ".",
+				describeRepetition(target.formatCommand([]string{number}), listStoppedCandidates(view.State, shard)),
 			})
 			continue
 		}
 		shardNames = append(shardNames, index.Name+"/"+number)
+		for _, name := range listStoppedCandidates(view.State, shard) {
+			downNames[name] = true
+		}
 		for _, member := range slices.Concat(shard.InSync, shard.BaseCopies) {
 			if node := view.Nodes[member.NodeId]; !node.IsAlive && !node.IsReplaced {
 				downNames[node.Name] = true
@@ -67,6 +70,27 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 	remedy += advice.formatCommands(false, " Only if the disks with the other copies are lost: ") +
 		advice.formatCommands(true, " Only if all disks with their data are lost, restore a snapshot, or start the shards empty: ")
 	return append(problems, Problem{description, remedy})
+}
+
+// listStoppedCandidates names the nodes that are down, and whose copies could continue from the log copy that an operator's command has attached.
+func listStoppedCandidates(state *cluster.State, shard *protocol.Shard) (names []string) {
+	if !cluster.AwaitsAttachedLogCopy(shard) {
+		return nil
+	}
+	for listed := range shard.IterateCopies {
+		isPlaceholder := shard.FindMember(listed.Id) != nil && listed.Id > shard.LastKeptCopyId // The command has created it.
+		if node := state.Nodes[listed.NodeId]; !node.IsAlive && !node.IsReplaced && !isPlaceholder {
+			names = append(names, node.Name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+func describeRepetition(command string, stoppedNames []string) string {
+	if len(stoppedNames) == 0 {
+		return "Repeat " + command + "."
+	}
+	return "Start " + strings.Join(stoppedNames, ", ") + " if you can, because their copies may have more writes. The status then gives the command to repeat. Otherwise run " + command + "."
 }
 
 // describeOldDiskRemedy extends startRemedy, which names the members' nodes that are down if hasDownNode is set.
