@@ -38,21 +38,27 @@ func (s *storage) StartLogRead(job *replication.LogReadJob) {
 }
 
 // StartSnapshot uses the same path as replication, and keeps the log after the snapshot, which the target
-// needs next.
+// needs next. A transfer that waits for its turn pins nothing, or the log would grow until the node's last one has ended.
 func (s *storage) StartSnapshot(job *replication.SnapshotJob) {
-	pinLog := func(duration time.Duration) { s.log.Pin(job.Target, job.Source, job.MinSeqNo+1, duration) }
-	pinLog(math.MaxInt64)
+	s.log.Unpin(job.Target)
 	s.tasks.Go(func() {
+		var firstSeqNo uint64
+		pinLog := func() {
+			firstSeqNo = s.engine.GetSummary(job.Source).Applied.SeqNo + 1
+			s.log.Pin(job.Target, job.Source, firstSeqNo, math.MaxInt64)
+		}
 		relay := queryPlane(s.inbox, func(plane *dataplane.Plane) protocol.NodeID { return plane.GetRelay(job.TargetNode) })
 		route := recovery.Route{Node: job.TargetNode, Relay: relay}
-		if err := s.recovery.SendSnapshot(s.tasks.ctx, route, job.Source, job.Target, job.Term); err != nil {
+		if err := s.recovery.SendSnapshot(s.tasks.ctx, route, job.Source, job.Target, job.Term, pinLog); err != nil {
 			job.Error = err.Error()
 			if s.tasks.ctx.Err() == nil {
 				s.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
 				s.inbox.postFunction(func(plane *dataplane.Plane) { plane.PingPeer(job.TargetNode) })
 			}
 		}
-		pinLog(catchUpPinDuration)
+		if firstSeqNo != 0 {
+			s.log.Pin(job.Target, job.Source, firstSeqNo, catchUpPinDuration)
+		}
 		s.inbox.postJobs(job)
 	})
 }

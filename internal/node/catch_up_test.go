@@ -15,6 +15,9 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/engine"
+	"syncset/internal/recovery"
+	"syncset/internal/testutil"
+	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
 
@@ -65,6 +68,33 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 		if _, err := log.Read(1, 10, 1); !errors.Is(err, wal.ErrTrimmed) {
 			t.Fatalf("err=%v after the follower stopped reading, expected %v", err, wal.ErrTrimmed)
 		}
+	})
+}
+
+// The transfer waits for the event loop, which never runs.
+func TestWaitingSnapshotDoesNotPinTheLog(t *testing.T) {
+	const entryCount, entrySize = 48, 4 << 10
+	log := openTestLog(t, entryCount*entrySize/2)
+	s := newTestStorage(t, log)
+	endpoint, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0", Logger: s.options.Logger})
+	requireNoError(t, err)
+	defer endpoint.Close()
+	s.recovery = recovery.NewService(recovery.Options{Endpoint: endpoint, ResolveAddress: func(protocol.NodeID) string { return "" }})
+	s.recovery.Close()
+	log.Pin(2, 1, 1, time.Hour) // As after the log read that found no entries.
+	s.StartSnapshot(&replication.SnapshotJob{Source: 1, Target: 2})
+	for seqNo := uint64(1); seqNo <= entryCount; seqNo++ {
+		log.Append(1, 1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: seqNo}, Source: make([]byte, entrySize)}}, 0)
+	}
+	log.Sync(1)
+	testutil.WaitUntil(t, "the log is synced", func() bool {
+		_, err := log.Read(1, entryCount, 1)
+		return err == nil
+	})
+	log.MarkFlushed(map[protocol.CopyID]uint64{1: entryCount})
+	testutil.WaitUntil(t, "the log is trimmed", func() bool {
+		_, err := log.Read(1, 1, 1)
+		return errors.Is(err, wal.ErrTrimmed)
 	})
 }
 

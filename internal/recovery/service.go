@@ -141,10 +141,11 @@ func (s *Service) handleService(service transport.Service, serve func(context.Co
 
 // SendSnapshot copies the local copy source, as of the end of its wait for a transfer slot, into
 // the empty copy target on route.Node. It returns nil once the target has it durably.
+// onStart is called between that wait and the capture of source.
 // After an error the target is either empty or complete. An empty one keeps what has arrived for the next call.
-func (s *Service) SendSnapshot(ctx context.Context, route Route, source, target protocol.CopyID, term uint64) error {
+func (s *Service) SendSnapshot(ctx context.Context, route Route, source, target protocol.CopyID, term uint64, onStart func()) error {
 	err := s.runTransfer(ctx, func(ctx context.Context) error {
-		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term, isResumable: s.options.CanResume != nil && s.options.CanResume()})
+		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term, isResumable: s.options.CanResume != nil && s.options.CanResume()}, onStart)
 	})
 	if err != nil {
 		return fmt.Errorf("send snapshot of copy %d to copy %d at %s: %w", source, target, s.options.ResolveAddress(route.Node), err)
@@ -187,7 +188,7 @@ func (s *Service) runTransfer(ctx context.Context, transfer func(context.Context
 	return transfer(ctx)
 }
 
-func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) (err error) {
+func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer, onStart func()) (err error) {
 	// An obsolete transfer would keep its slots on both nodes.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -197,6 +198,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		return context.Cause(ctx)
 	}
 	defer releaseSlot()
+	onStart()
 	_, request.size = s.options.Engine.GetCopyStats(source)
 	connection, err := s.dialRoute(ctx, route)
 	if err != nil {

@@ -114,7 +114,7 @@ func startNodeOnDisk(t *testing.T, disk *vfs.MemFS, options Options) *testNode {
 func (n *testNode) startSending(ctx context.Context, receiver *testNode, target protocol.CopyID) <-chan error {
 	result := make(chan error, 1)
 	go func() {
-		result <- n.SendSnapshot(ctx, Route{Node: getNodeID(receiver.endpoint)}, sourceCopy, target, currentTerm)
+		result <- n.SendSnapshot(ctx, Route{Node: getNodeID(receiver.endpoint)}, sourceCopy, target, currentTerm, func() {})
 	}()
 	return result
 }
@@ -148,10 +148,10 @@ func TestInstalledSnapshotIsDurable(t *testing.T) {
 func TestSnapshotPassesThroughARelay(t *testing.T) {
 	sender, relay, receiver := startNode(t, Options{}), startNode(t, Options{}), startNode(t, Options{})
 	route := Route{Node: getNodeID(receiver.endpoint), Relay: getNodeID(relay.endpoint)}
-	if err := sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm-1); !errors.Is(err, ErrRefused) {
+	if err := sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm-1, func() {}); !errors.Is(err, ErrRefused) {
 		t.Fatalf("a stale term gave %v, expected ErrRefused", err)
 	}
-	requireNoError(t, sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm))
+	requireNoError(t, sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm, func() {}))
 	receiver.requireEnd(t, sourcePosition)
 	if !reflect.DeepEqual(exportDocuments(t, receiver.engine, 2), exportDocuments(t, sender.engine, sourceCopy)) {
 		t.Fatal("the target differs from the source")
@@ -169,7 +169,7 @@ func TestLossOfTheRelayEndsTheTransfer(t *testing.T) {
 		EndInstall: func(_ protocol.CopyID, applied protocol.Position) { ended <- applied },
 	})
 	route := Route{Node: getNodeID(receiver.endpoint), Relay: getNodeID(relay.endpoint)}
-	err := startNode(t, Options{}).SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm)
+	err := startNode(t, Options{}).SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm, func() {})
 	if applied := <-ended; err == nil || applied != (protocol.Position{}) {
 		t.Fatalf("err=%v and applied=%v, expected an error and the zero position", err, applied)
 	}
@@ -178,11 +178,11 @@ func TestLossOfTheRelayEndsTheTransfer(t *testing.T) {
 func TestFailuresAreReportedToBothSides(t *testing.T) {
 	sender, receiver := startNode(t, Options{}), startNode(t, Options{})
 	route := Route{Node: getNodeID(receiver.endpoint)}
-	if err := sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm-1); !errors.Is(err, ErrRefused) || len(receiver.ended) > 0 {
+	if err := sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm-1, func() {}); !errors.Is(err, ErrRefused) || len(receiver.ended) > 0 {
 		t.Fatalf("a stale term gave %v and %d EndInstall calls, expected ErrRefused and none", err, len(receiver.ended))
 	}
 	for name, copies := range map[string][2]protocol.CopyID{"unknown source": {99, 2}, "unknown target": {sourceCopy, 99}} {
-		if sender.SendSnapshot(t.Context(), route, copies[0], copies[1], currentTerm) == nil {
+		if sender.SendSnapshot(t.Context(), route, copies[0], copies[1], currentTerm, func() {}) == nil {
 			t.Fatalf("%s: the transfer succeeded", name)
 		}
 		receiver.requireEnd(t, protocol.Position{})
@@ -218,7 +218,7 @@ func TestSilentPeersTimeOut(t *testing.T) {
 		_ = connection.WriteFrame([]byte{byte(frameAccepted)})
 		<-t.Context().Done()
 	})
-	if n.SendSnapshot(t.Context(), Route{Node: getNodeID(silent)}, sourceCopy, 2, currentTerm) == nil {
+	if n.SendSnapshot(t.Context(), Route{Node: getNodeID(silent)}, sourceCopy, 2, currentTerm, func() {}) == nil {
 		t.Fatal("a transfer to a silent receiver succeeded")
 	}
 	connection, err := silent.Dial(t.Context(), n.endpoint.GetAddress(), transport.ServiceSnapshot)
@@ -279,6 +279,23 @@ func TestTransferThatBecomesUrgentOvertakesRoutineOnes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	requireNoError(t, <-sender.startSending(ctx, receiver, urgentCopy))
+}
+
+func TestTransferStartsOnlyOnceItHasASlot(t *testing.T) {
+	sender, receiver, startCount := startNode(t, Options{MaxConcurrent: 1}), startNode(t, Options{}), 0
+	sendSnapshot := func(ctx context.Context) error {
+		return sender.SendSnapshot(ctx, Route{Node: getNodeID(receiver.endpoint)}, sourceCopy, 2, currentTerm, func() { startCount++ })
+	}
+	requireNoError(t, sender.outgoing.slots.Acquire(t.Context(), 1))
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := sendSnapshot(ctx); err == nil || startCount != 0 {
+		t.Fatalf("err=%v and startCount=%d without a slot, expected an error and 0", err, startCount)
+	}
+	sender.outgoing.slots.Release(1)
+	if requireNoError(t, sendSnapshot(t.Context())); startCount != 1 {
+		t.Errorf("startCount=%d, expected 1", startCount)
+	}
 }
 
 func TestRunningTransferFollowsItsUrgency(t *testing.T) {

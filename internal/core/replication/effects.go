@@ -144,14 +144,12 @@ type LogReadJob struct {
 	committed uint64
 }
 
-// SnapshotJob sends the engine's contents of Source to the empty copy Target. The snapshot is at
-// MinSeqNo or later.
+// SnapshotJob sends the engine's contents of Source to the empty copy Target.
 type SnapshotJob struct {
 	Shard          protocol.ShardID
 	Source, Target protocol.CopyID
 	TargetNode     protocol.NodeID
 	Term           uint64
-	MinSeqNo       uint64
 
 	// Error is empty if the target has confirmed the installation.
 	Error string

@@ -15,7 +15,7 @@ func (f *follower) startSnapshot() {
 	f.mode = modeSnapshot
 	f.markFailed()
 	p.manager.effects.StartSnapshot(&SnapshotJob{
-		Shard: p.shardID, Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, MinSeqNo: p.applied.SeqNo, follower: f,
+		Shard: p.shardID, Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, follower: f,
 	})
 }
 
