@@ -43,6 +43,8 @@ The copy that lags most now goes first, and the unpaced rate starts at 16 MiB/s 
 After ten seconds without congestion the pacer had no limit. A backup then started at about 180 MB/s of reads and as many writes, and that second's p99 rose from 41 to 287 ms.
 Under load, an unused limit now decays to 32 MiB/s, so a job starts there and gains 6% per sample.
 
+**That was probably not the cause.** With the slow start, the backup began at 30 MB/s, and its first seconds again had the run's highest p99, on a disk that was already slow. What a backup's start costs is still unexplained.
+
 ## Why a catch-up took so long
 
 **Wrong guess:** that it writes each byte to the log and again to tables. An outage of 50 s outlasts the retained log of 2 GiB, so the copies are rebuilt from tables, and only the missing runs are sent, once.
@@ -51,6 +53,9 @@ With a zone down, the two live nodes had a p90 above 25 ms because of their CPUs
 Meanwhile the copies that waited for their turn fell behind by 35 MB/s. With a growth g and a rate r, a catch-up takes e^(g/r) - 1 times as long as the outage, which here is a thousand. It finished only because the load ended.
 
 A rebuild of a shard that lacks a copy now keeps half of `--recovery-rate`, whatever the latency. A move does not. A catch-up from the log already paces only the entries by which its lag shrinks.
+
+**The log grew meanwhile.** Each transfer pinned the primary's log when it was requested, although it captures the copy only when its turn comes. So nothing was trimmed from the node's return until its last transfer.
+After 50 s the live nodes' logs exceeded their retention, and filled new segments at 90 MB/s, which raised the p99 to 237 ms. A rebuild of hours would have filled the disk with log. The pin now starts with the transfer. No run of the slice has that fix yet.
 
 **What remains.** The target reads every table that it keeps, to check its hash. That was twice the received bytes here, and on a full node it is the whole disk.
 Leaving the check to the scrub would be as safe as a catch-up from the log, but less safe than today, so it stays.
@@ -70,3 +75,19 @@ At an eighth of the slice's size, on four busy cores, so that only the bytes mea
 | After | 1,802 | 1,540 | 1,200 | 44 | 11 s |
 
 That includes the rewrite of one closed partition per copy. The operations per CPU-second were 2,815 and 2,751, with other changes between the two.
+
+Two runs of the shortened slice on 32 cores, with 3.8 GB per node and 50 s without the zone. They had different hosts, and other changes between them. Nothing was lost or wrong.
+
+| Single writes, ms | p99: healthy; zone down; after its return | Worst second; longest wait | Copies in sync 40 s after the return, by the log's rate | Green after |
+|---|---|---|---|---|
+| [Earlier](slice-scenario.md#the-shared-disk-measured), `909cda1` | 74; 89; 3,932 | | | 79 s |
+| Only the changes to merges; 40 s of load after the return | 169; 557; 93 | 680; 734 | About 5% | 74 s |
+| `e877eeb`, also with the slow start and the rate for repairs; 80 s of load after the return | 379; 334; 112 | 594; 622 | About 35%, and 75% after 80 s | 94 s |
+
+**The target is missed, and the first two phases were worse than in the earlier run.** No client waited for seconds during the catch-up, but no run shows a catch-up that ends under load, and no run of the old code on these hosts separates the changes from the machines.
+
+- **These disks had no fixed limit of 380 MB/s.** They wrote 500 to 610 MB/s with syncs of 3 to 5 ms. But about once a minute, for 10 to 20 s, a sync took 6 to 34 ms while they wrote only 200 to 290 MB/s, with all jobs at their minimum.
+  Each such period followed a burst, and may be the host's write-back. Every p99 above 300 ms fell in one, including the zone's loss in the last run. Pacing by latency learns of it too late.
+- **Without any job, and with syncs of 1.5 ms, a second's p99 was 21 to 60 ms.** So even a perfect disk leaves little margin.
+- The deletion of the backup discards 2 to 3 GB/s on the shared disk, and raised the p99 to about 100 ms for a moment.
+- In the last run the leader declared a live node slow during the catch-up, and its waiting transfers started again from other primaries.

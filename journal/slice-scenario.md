@@ -70,3 +70,5 @@ The backup no longer stalls the writes, but takes four times as long, and so ove
 
 Every stall in both runs coincided with the disk writing 370 to 400 MB/s at 3 to 6 ms per write, directly after it had written 500 to 700 MB/s at under 1 ms. So it seems to allow bursts above a sustained 380 MB/s.
 Three healthy nodes need about 340 MB/s of that: 150 for the logs, and the rest for flushes and merges. **A catch-up has almost no bandwidth left on this machine**, and the paced jobs were probably at their minimum already.
+
+[Later runs](disk-bytes.md) counted the bytes by purpose, on disks that behaved differently.
