@@ -62,13 +62,41 @@ and 74 million documents that were read back. **It missed every latency target a
 The primaries stayed balanced, at 108 to 147 on each of 22 nodes. The leader still made 61 slow verdicts, 31,913 handoffs and 37,050 removals, and declared a node down 47 times, about half of them for a stalled disk. 1,397 transfers were cancelled.
 5,389 of its 7,871 promotions had no node that was declared down, so [saturated primaries may still be taken for isolated](tests/slow-node-handling.md).
 
-**What stands in the way**, in order:
+**What stood in the way** after that run, in order:
 
 1. **With a rack down, writes wait for the slowest of 16 disks.** One node's log syncs took 2.3 s on average, and up to 23 s. Its copies had to stay in sync, because each shard had only two, and [a log copy](log-copies.md) replaces only a copy that is down.
    Requests for its eighth of the shards then held the clients' connections, and all writes fell to as few as 20,000/s while reads kept their rate. A log copy for a very slow member would end that wait, and changes the protocol.
 2. **[A node whose disk stalls repeatedly is added back at once](bugs/stalled-node-flaps.md).** One was declared down eight times in 27 s.
 3. **[A handoff restarts its shard's upload](bugs/handoffs-restart-upload.md)**, so a backup does not finish while primaries keep moving.
 4. **These hosts cannot show the target.** Even their reads have a p50 of 23 ms without a fault. The slice, on a machine without stolen time, has 8 ms.
+
+## The same job with log copies for slow members
+
+One run of `e32486b8`, on other virtual machines, with the same method. It also had [the fix of false isolation verdicts](false-isolation.md), an in-flight limit that follows the measured latency, and wider merges, so it isolates no change.
+No disk stalled for seconds while the rack was down, as several had in the second run. **So it does not show that log copies cure that case at the full load**, only that they do no harm there.
+
+Nothing was lost, stale or wrong in 130 million operations and 83 million documents that were read back. **No operation was abandoned or failed. It still missed every latency target.**
+
+| Phase | Took | Limit | Half; 90%; last | A node's 8 cores: user; kernel; disk wait; stolen; idle | Its disk busy; link used | Why the last were last |
+|---|---|---|---|---|---|---|
+| Fill | 57 s | 20 s | Generators: 48; 56; 57 s | 18%; 22%; 3%; 14%; 41% | 36%; 30% | Slower machines |
+| Healthy: a single write | p50 21 ms, p99 132 ms | 4.2 ms | | 20%; 24%; 3%; 13%; 39% | 42%; 20% | Slower machines: the hosts took up to 4.4 cores from a node, and 4.6 from a generator |
+| Healthy: a depot batch | p50 41 ms, p99 309 ms | 4.2 ms | | As above | | The same |
+| Healthy: a read | p50 20 ms, p99 109 ms | 4 ms | | As above | | The same |
+| The rack's loss | A leader at 0.17 s, the verdict at 0.28 s, promotions at 0.32 s | 0.02 s after the silence is noticed | Generators' longest wait: 0.70; 0.72; 0.75 s | | | Waiting for others: two slow nodes had left their shards, which needed 1,456 additions until 0.66 s |
+| Rack down: single writes; batches; reads | p50 21; 45; 20 ms, p99 130; 178; 114 ms | 4.2 ms | | Live nodes: 23%; 25%; 2%; 11%; 38% | 35%; 40% | Slower machines. The median second's p99 was 76 ms, the worst 514 ms, and the longest wait 1.4 s |
+| Backup | 214 s | 81 s | Nodes: 117; 201; 214 s | As above | | Not examined. The last was a node of the lost rack |
+| Catch-up | The copies of 22 nodes were in sync after 122 s. Two nodes still had some missing after 130 s | 19 s | 111; 111; 122 s | 22%; 24%; 3%; 7%; 43% | 38%; 30% | A fault: copies on slow nodes were added and removed in a loop |
+| During it: all requests | p50 22 ms, p99 324 ms | 4.2 ms | | As above | | One node lost half of its CPU time, and was declared slow only after 5 s. The longest wait was 5.0 s |
+
+**What stands in the way**, in order:
+
+1. **These hosts.** A read without any fault has a p50 of 20 ms and a p99 of 109 ms, so a rack's loss now adds almost nothing to what the hosts impose. Nodes are idle for two fifths of their time.
+2. **A loop of additions and removals.** The catch-up needed 3,000 additions, and made 23,172, with 20,921 removals. One slow node's copies accounted for 11,219 of those in 20 s.
+3. **A verdict that took 5 s** for a node that was short of CPU time.
+4. **Handoffs do not stop:** 1,000 to 4,000 in each phase.
+
+The leader logged only the 980 promotions of the lost rack during the load, against 5,389 without a failed node before.
 
 ## Three machines
 
