@@ -32,6 +32,10 @@ That removes the ladder of targets, three thresholds of throughput, the series o
 
 The first 80 cases were used for tuning, and the interval of 12 base latencies was chosen on all of them. With 8 the worst p99 was 4.9 s.
 
+On real processes of a busy machine, 45,000 batched writes per second paused for 1.5 s, in two runs each. With `--max-queue-delay=8ms` the backlog drained in 3 and 3 s, against 6 and 4 s before.
+With the default it took 4 and 4 s, against 3 and 3 s. A real network or disk with a high latency was not tested.
+Beside saturating batches, [single requests are faster, and the batches about a tenth slower](cost-of-overload.md#result): the low target no longer has to keep 90% of their throughput.
+
 ## What failed
 
 | Variant | Result |

@@ -41,6 +41,8 @@ Two cores of a busy machine served about 5,000 of the 6,000 requests per second,
 and most clients then reconnect to their first node. So about half of the probes fail, and each failure makes that node's clients reconnect.
 Serving the oldest first while none times out nearly drained in one run, and not in a second. It was not kept.
 
+[Counting failed handshakes toward the pacing](../cost-of-overload.md#tls) did not make one core drain either, in one run.
+
 **Not tried.** A separate listener for health checks, and a handshake queue per source address. Both need clients or addresses other than the scenario's.
 
 **Test.** The script `cluster-pause` in `tests/knownbugs`, which is expected to fail. It gives the cluster one core and a quarter of the rate. In one run each, 15,000 clients did not drain in 100 s, and 200 did in about 8 s.

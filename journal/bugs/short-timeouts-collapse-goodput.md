@@ -6,9 +6,10 @@
 
 **The collapse is fixed.** Nearly every request was the first of its connection, and waited in order of arrival until its client had left. 3 to 12% of the capacity was served, and 1% with TLS.
 With [one queue for new connections](../connection-admission.md), it is 61 to 68%, and 35 to 59% with TLS.
+With [three further changes](../cost-of-overload.md), it is 67 to 80%, and 24 to 49% with TLS.
 
 **What remains.**
 
-- The same cluster serves only 72 to 81% to clients that do not time out, and dropping the excess connections takes about a tenth of its CPU time.
-- With TLS, single seconds fall to under half. Probably the pacing ends 5 s after the last abandoned request, and a flood of handshakes follows. Connections that time out in the queue do not extend it,
+- The same cluster serves only 75 to 83% to clients that do not time out, and dropping the excess connections takes about a tenth of its CPU time.
+- With TLS, the first seconds serve under a third, and the later ones at most about 60%. Connections that time out in the queue do not extend the pacing,
   because a slow cluster whose clients open a connection per request would then be paced for ever.
