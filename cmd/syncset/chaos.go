@@ -1,6 +1,7 @@
 package main
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 func newChaosCommand() *cobra.Command {
 	var options chaos.Options
+	var isSecure bool
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Inject faults into a new local cluster under load, and check every response",
@@ -33,6 +35,9 @@ func newChaosCommand() *cobra.Command {
 					return err
 				}
 			}
+			if isSecure {
+				options.AdminPassword = cryptorand.Text()
+			}
 			options.Progress = command.ErrOrStderr()
 			return runInDataDirectory(&options.Cluster.DataDirectory, "syncset-chaos-", func() error {
 				fmt.Fprintf(options.Progress, "seed %d; data, logs and history in %s\n", options.Seed, options.Cluster.DataDirectory)
@@ -48,6 +53,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults are injected")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and operations (default: random)")
 	flags.IntVar(&options.ShardCount, "shards", 6, "number of shards, each with 3 copies")
+	flags.BoolVar(&isSecure, "secure", false, "use mutual TLS, HTTPS and authentication")
 	flags.IntVar(&options.Rate, "rate", 1000, "requests per second")
 	flags.StringSliceVar(&options.Faults, "faults", chaos.GetFaultNames(), "kinds of faults")
 	return command

@@ -14,13 +14,7 @@ const failoverTimeout = 3 * time.Second
 
 // recordInterval records the next duration as an interval of kind. Requests to faulty processes need no answer in it.
 func (d *faultDriver) recordInterval(kind string, duration time.Duration, faulty ...*process) {
-	var faultyNodes []int
-	for node, p := range d.getProcesses(roleNode) {
-		if slices.Contains(faulty, p) {
-			faultyNodes = append(faultyNodes, node)
-		}
-	}
-	d.RecordInterval(kind, duration, faultyNodes)
+	d.RecordInterval(kind, duration, d.getNodeIndices(faulty))
 }
 
 func (d *faultDriver) recordFailover(faulty ...*process) {
@@ -37,11 +31,24 @@ func (d *faultDriver) runOutage() error {
 	if d.random.IntN(2) == 0 {
 		targets = append(targets, d.findLeader()...)
 	}
+	return d.failForRebuildDelay(targets)
+}
+
+// runZoneOutage fails the nodes and controllers of one rack.
+func (d *faultDriver) runZoneOutage() error {
+	return d.failForRebuildDelay(d.getZoneProcesses(d.selectProcesses(roleNode, 1)[0].Rack))
+}
+
+func (d *faultDriver) selectOutageFault() string {
 	names := []string{faultKill, faultPause}
 	if d.usePartitions {
 		names = append(names, faultPartition)
 	}
-	if err := d.injectFault(names[d.random.IntN(len(names))], targets); err != nil {
+	return names[d.random.IntN(len(names))]
+}
+
+func (d *faultDriver) failForRebuildDelay(targets []*process) error {
+	if err := d.injectFault(d.selectOutageFault(), targets); err != nil {
 		return err
 	}
 	d.recordFailover(targets...)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"syncset/internal/tools/audit"
+	"syncset/internal/tools/diskfault"
 )
 
 // faultDriver injects faults within the documented fault model, and adds them to the record.
@@ -37,6 +38,26 @@ func (d *faultDriver) getProcesses(role string) []*process {
 
 func (d *faultDriver) getRackNodes(rack string) []*process {
 	return slices.DeleteFunc(d.getProcesses(roleNode), func(p *process) bool { return p.Rack != rack })
+}
+
+// getZoneProcesses returns the nodes and controllers of a rack.
+func (d *faultDriver) getZoneProcesses(rack string) []*process {
+	return slices.DeleteFunc(slices.Clone(d.processes), func(p *process) bool { return p.Rack != rack })
+}
+
+// getNodeIndices returns the index in the client's URLs of each node among processes.
+func (d *faultDriver) getNodeIndices(processes []*process) (indices []int) {
+	for node, p := range d.getProcesses(roleNode) {
+		if slices.Contains(processes, p) {
+			indices = append(indices, node)
+		}
+	}
+	return indices
+}
+
+// isFinalized reports whether the cluster has the features of the current cluster version.
+func (d *faultDriver) isFinalized() bool {
+	return d.previousBinary == "" || d.HasFault(audit.FaultFinalizeUpgrade)
 }
 
 func (d *faultDriver) selectProcesses(role string, count int) []*process {
@@ -172,7 +193,10 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"backup", func() error { return d.RunBackup(d.getFaultSource()) }}, {"snapshot-series", d.runSnapshotSeries}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
 		{"recover-cluster-during-creation", d.runClusterRecoveryDuringCreation},
 		{"schedule", func() error { return d.RunScheduledBackup(d.getFaultSource()) }}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
-		{"aliases", d.runAliasChanges},
+		{"aliases", d.runAliasChanges}, {"indexed-fields", d.runIndexedFieldChange}, {"zone-outage", d.runZoneOutage}, {"two-nodes", d.runTwoNodeLoss},
+	}
+	if diskfault.CheckSupport() == nil {
+		all = append(all, scenario{stallingDiskScenario, d.runRackAndStallingDisk})
 	}
 	if d.usePartitions {
 		all = append(all, scenario{"bad-links", d.runBadLinks})

@@ -106,11 +106,24 @@ func (d *faultDriver) runSnapshotSeries() error {
 // runAliasChanges swaps an alias and blocks indices during overlapping faults, a drain, or the return of an old disk.
 func (d *faultDriver) runAliasChanges() error {
 	// Before the upgrade is finalized, the cluster refuses aliases.
-	if d.previousBinary != "" && !d.HasFault(audit.FaultFinalizeUpgrade) {
+	if !d.isFinalized() {
 		return nil
 	}
 	return d.RunAliasLoad(func() error {
 		injectors := []func() error{d.runOverlappingFaults, d.runOverlappingFaults, d.runFaultsDuringDrain, func() error { return d.runOldDisk(roleNode) }}
 		return errors.Join(injectors[d.random.IntN(len(injectors))](), d.removeFaults())
 	})
+}
+
+// runIndexedFieldChange injects faults while the nodes build or drop the postings of a secondary index.
+func (d *faultDriver) runIndexedFieldChange() error {
+	if !d.isFinalized() {
+		return nil
+	}
+	d.recordFault("indexed_fields", nil)
+	if err := d.SetIndexedFields(d.random.Int()); err != nil {
+		return err
+	}
+	d.sleepLogUniformly()
+	return d.runFaultRounds(2, faultKill, faultStop, faultPause)
 }

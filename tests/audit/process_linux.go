@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"syncset/internal/tools/audit"
+	"syncset/internal/tools/diskfault"
 )
 
 const (
@@ -32,8 +33,11 @@ type process struct {
 
 	// groupID identifies the process's connections to the packet filter. It is 0 without partitions.
 	groupID uint32
-	child   *exec.Cmd // nil after kill
-	exited  chan struct{}
+	// injector is nil unless commandPrefix puts the process under it.
+	injector      *diskfault.Injector
+	commandPrefix []string
+	child         *exec.Cmd // nil after kill
+	exited        chan struct{}
 }
 
 // createCluster lets `syncset dev` create a cluster in directory, stops it, and returns its processes.
@@ -73,7 +77,8 @@ func (p *process) startChild() error {
 		return err
 	}
 	defer logFile.Close()
-	child, exited := exec.Command(p.Command[0], p.Command[1:]...), make(chan struct{})
+	command := slices.Concat(p.commandPrefix, p.Command)
+	child, exited := exec.Command(command[0], command[1:]...), make(chan struct{})
 	child.Stdout, child.Stderr = logFile, logFile
 	child.Env = append(os.Environ(), "SYNCSET_REPOSITORY_PATH="+filepath.Join(filepath.Dir(p.DataDirectory), "repositories"))
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}

@@ -26,7 +26,11 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
 	isUntimed := flags.Bool("untimed", false, "check the majority-loss scenarios without time limits, on a cluster that suspects no slow process")
-	var scenarioNames []string
+	var scenarioNames, additionalDevFlags []string
+	flags.Func("dev-flag", "additional argument of syncset dev, such as --controllers=6 (repeatable)", func(value string) error {
+		additionalDevFlags = append(additionalDevFlags, value)
+		return nil
+	})
 	flags.Func("scenarios", "comma-separated names from selectScenarios, such as old-disk,overload (default: all)", func(value string) error {
 		scenarioNames = strings.Split(value, ",")
 		return nil
@@ -70,12 +74,17 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	if err := os.MkdirAll(filepath.Join(clusterDirectory, "repositories"), 0o755); err != nil {
 		return err
 	}
-	processes, err := createCluster(ctx, cmp.Or(*previousBinary, *binary), clusterDirectory, *port, devFlags...)
+	processes, err := createCluster(ctx, cmp.Or(*previousBinary, *binary), clusterDirectory, *port, append(devFlags, additionalDevFlags...)...)
+	if err != nil {
+		return err
+	}
+	driver.processes = processes
+	closeInjectors, err := driver.attachInjectors()
+	defer closeInjectors()
 	if err != nil {
 		return err
 	}
 	defer killProcesses(processes)
-	driver.processes = processes
 	var urls []string
 	for _, node := range append(driver.getProcesses(roleNode), driver.getProcesses(roleGateway)...) {
 		urls = append(urls, node.URL)
@@ -88,6 +97,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	if err != nil {
 		return err
 	}
+	options.DefersQueries = *previousBinary != ""
 	driver.Recorder, driver.client = options.newRecorder(client), client
 	if err := driver.startCluster(); err != nil {
 		return err

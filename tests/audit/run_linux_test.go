@@ -28,12 +28,13 @@ func runAudit(t *testing.T, arguments ...string) {
 // The scenarios and checks of these runs depend on no time limit but --settle-timeout.
 func TestShortRunKeepsPromises(t *testing.T) {
 	for name, arguments := range map[string][]string{
-		"faults":   {"--duration", "12s", "--operations", "6000", "--scenarios", "overlapping,drain,old-disk,empty-disk"},
-		"backup":   {"--duration", "6s", "--operations", "3000", "--scenarios", "backup"},
-		"recovery": {"--duration", "6s", "--operations", "3000", "--scenarios", "recover-cluster"},
-		"aliases":  {"--duration", "4s", "--operations", "2000", "--scenarios", "aliases"},
-		"erasure":  {"--duration", "4s", "--operations", "2000", "--scenarios", "forcemerge"},
-		"majority": {"--duration", "8s", "--operations", "3000", "--scenarios", "majority-loss,drain-majority-loss", "--untimed"},
+		"faults":     {"--duration", "12s", "--operations", "6000", "--scenarios", "overlapping,drain,old-disk,empty-disk"},
+		"backup":     {"--duration", "6s", "--operations", "3000", "--scenarios", "backup"},
+		"recovery":   {"--duration", "6s", "--operations", "3000", "--scenarios", "recover-cluster"},
+		"aliases":    {"--duration", "4s", "--operations", "2000", "--scenarios", "aliases"},
+		"log copies": {"--duration", "6s", "--operations", "3000", "--scenarios", "two-nodes"},
+		"erasure":    {"--duration", "4s", "--operations", "2000", "--scenarios", "forcemerge"},
+		"majority":   {"--duration", "8s", "--operations", "3000", "--scenarios", "majority-loss,drain-majority-loss", "--untimed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name != "majority" {

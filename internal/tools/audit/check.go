@@ -44,7 +44,7 @@ func checkRecord(operations []*operation) *report {
 	r.checkRolloverHistories(operations)
 	r.checkExpiryCompletes(operations)
 	feedExports := r.checkFeeds(operations, r.checkGroups(operations))
-	r.checkKeys(groupByKey(slices.Concat(operations, feedExports), writesByValue))
+	r.checkKeys(groupByKey(slices.Concat(operations, feedExports, r.checkQueries(operations)), writesByValue))
 	return r
 }
 

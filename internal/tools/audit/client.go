@@ -115,6 +115,14 @@ type apiResponse struct {
 	Templates    []struct {
 		Template struct{ Version int64 } `json:"index_template"`
 	} `json:"index_templates"`
+	Aggregations struct {
+		Depots struct {
+			Buckets []struct {
+				Key   string
+				Count int `json:"doc_count"`
+			}
+		}
+	}
 	Items []map[string]documentResponse
 	Docs  []documentResponse
 	Hits  struct {

@@ -52,6 +52,8 @@ func applyOperation(state keyState, o *operation) (bool, keyState) {
 		return state.exists && cmp.Or(state.patch, state.value) == o.Written, keyState{}
 	case o.Kind == kindGet && o.Status == http.StatusNotFound:
 		return !state.exists, state
+	case o.Via == viaOmission:
+		return !state.exists || !slices.Contains(o.ExcludedValues, state.value), state
 	case o.Via == viaNoopItem:
 		return state.exists && state.version == o.Version, state
 	case o.Kind == kindGet:

@@ -39,6 +39,7 @@ const (
 	kindProtect          = "protect"      // turns deletion_protection on
 	kindShortenRetention = "shorten_retention"
 	kindStaleCursor      = "stale_cursor" // a feed request with the cursor of a deleted index of the same name
+	kindQuery            = "query"        // a search with Filter, in one routing value if Routing is set
 	kindVerify           = "verify"
 	kindFault            = "fault"
 	KindNoMajority       = "no_majority"     // an interval without a controller majority, with all nodes healthy
@@ -67,6 +68,7 @@ const (
 	viaSearch     = "search"      // an ids query over all shards
 	viaNoopUpdate = "noop_update" // an update that changes nothing and returns the source
 	viaNoopItem   = "noop_item"   // a _bulk item that changes nothing, and returns only the version
+	viaOmission   = "omission"    // the checker's own get: a query has omitted the key, so its value was none of ExcludedValues
 	viaPages      = "pages"       // a history in pages of historyPageSize, with search_after
 )
 
@@ -160,6 +162,10 @@ type operation struct {
 	// Alias is set on the operations of an aliasLoad. IsFenced marks a change whose response says that every shard enforces it.
 	Alias    string `json:"alias,omitempty"`
 	IsFenced bool   `json:"is_fenced,omitempty"`
+	// Filter and DepotCounts are a query's filter and the buckets of its aggregation.
+	Filter         *queryFilter   `json:"filter,omitempty"`
+	DepotCounts    map[string]int `json:"depot_counts,omitempty"`
+	ExcludedValues []int64        `json:"excluded_values,omitempty"`
 	// FaultyNodes are the nodes that need not answer in an interval.
 	FaultyNodes []int `json:"faulty_nodes,omitempty"`
 
@@ -220,7 +226,7 @@ func (o *operation) String() string {
 
 // buildSource returns the document for value. Any decoding and encoding would change its bytes.
 func buildSource(value int64) string {
-	return fmt.Sprintf(`{ "z":1.50, "value" :%d,"text":"\u00e9é\/<😀>","large":12345678901234567890123e0,"padding":"%s"}`, value, buildPadding(value))
+	return fmt.Sprintf(`{ "z":1.50, "value" :%d,"depot":%q,"text":"\u00e9é\/<😀>","large":12345678901234567890123e0,"padding":"%s"}`, value, getDepot(value), buildPadding(value))
 }
 
 // buildPadding returns text that differs between values. One in 499 is up to 128 KiB long, so it spans storage blocks and network buffers.

@@ -41,6 +41,8 @@ type Options struct {
 	// SingleIndex, if set, names an existing index that gets all document requests. The loads that need other
 	// indices or settings do not run, so a test can predict what the nodes store.
 	SingleIndex string
+	// DefersQueries leaves the call of StartQueries to the caller, whose cluster is not at version 5 yet.
+	DefersQueries bool
 }
 
 // Recorder sends operations and keeps their results.
@@ -73,6 +75,7 @@ type Recorder struct {
 	consumers   []*feedConsumer
 	// snapshotCount is the number of calls of RunBackup.
 	snapshotCount int
+	hasQueries    bool
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -137,6 +140,8 @@ func (r *Recorder) executeRequest(node int, timeout string, operations ...*opera
 		client.sendNoopUpdate(first, timeout)
 	case first.Kind == kindHistory:
 		client.sendHistory(first, timeout)
+	case first.Kind == kindQuery:
+		client.sendQuery(first, timeout)
 	case first.isOnTemplate():
 		client.sendTemplateRequest(first, timeout)
 	case len(operations) == 1:
@@ -195,7 +200,14 @@ func (r *Recorder) StartLoad(ctx context.Context) error {
 		r.startClient(consumer.followFeed)
 		r.startClient(func(ctx context.Context) { r.runStartNowLoad(ctx, index) })
 	}
-	return nil
+	if r.options.DefersQueries {
+		return nil
+	}
+	err := r.StartQueries()
+	if err != nil {
+		r.StopLoad()
+	}
+	return err
 }
 
 func (r *Recorder) startClient(run func(context.Context)) { r.loads.Go(func() { run(r.loadContext) }) }
@@ -217,7 +229,7 @@ func (r *Recorder) FinishRecord(ctx context.Context) error {
 		err = r.readBack(ctx)
 	}
 	if err == nil && r.options.SingleIndex == "" {
-		err = errors.Join(r.finishFeeds(ctx, r.consumers), r.exportIndices(ctx))
+		err = errors.Join(r.finishFeeds(ctx, r.consumers), r.finishQueries(ctx), r.exportIndices(ctx))
 	}
 	if err == nil {
 		err = r.verifyCopies(ctx, true)

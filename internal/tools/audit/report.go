@@ -42,6 +42,7 @@ const (
 	checkFeedStart      = "start=now skips the stored documents"
 	checkFeedCauses     = "a 410 has its true cause"
 	checkErasure        = "no file has a deleted document after _forcemerge"
+	checkQueryForm      = "a query's hits match, are sorted, and are counted exactly"
 	checkAliasTarget    = "a request through an alias reaches its current index"
 	checkFinalContent   = "a swapped or blocked index gains no document"
 	checkAliasWrites    = "a write beside swaps and blocks is stored as reported"
@@ -90,6 +91,8 @@ func summarizeRecord(operations []*operation) string {
 			outcomes["indices_read_by_"+o.Via]++
 		case o.Kind == kindAliasSwap || o.Kind == kindWriteBlock:
 			outcomes[fmt.Sprint(o.Kind, "_", o.Status, "_fenced_", o.IsFenced)]++
+		case o.Kind == kindQuery:
+			outcomes[fmt.Sprint("queries_", o.Status)]++
 		case o.Kind == kindRestoreRead:
 			outcomes[fmt.Sprint("restore_reads_", o.Status)]++
 		case o.RefusalStatus != 0 && o.Status == o.RefusalStatus:

@@ -111,7 +111,7 @@ func (s *linearizationSearch) findFrontier(isOrdered []byte) (first *operation, 
 			first = o
 		}
 		// Only an index's deletion, expiry and version_type=force lower a version.
-		if (o.isAcknowledged() || o.isSuccessful()) && !o.isOnLifecycleIndex() && !o.isOnExpiringIndex() && !s.hasForcedVersion {
+		if (o.isAcknowledged() || o.isSuccessful()) && o.Via != viaOmission && !o.isOnLifecycleIndex() && !o.isOnExpiringIndex() && !s.hasForcedVersion {
 			lowestVersion = min(lowestVersion, o.Version)
 		}
 	}

@@ -274,10 +274,13 @@ func (r *Recorder) RunUnpacedLoad(ctx context.Context, clientCount, operationCou
 	group.Wait()
 }
 
-// ProbeAllShards returns once every node and gateway has written to and read from every shard of the permanent indices.
-func (r *Recorder) ProbeAllShards() error {
+// ProbeAllShards returns once every node and gateway, except faultyNodes, has written to and read from every shard of the permanent indices.
+func (r *Recorder) ProbeAllShards(faultyNodes ...int) error {
 	const probeKeyCount = 48
 	for node := range r.client.URLs {
+		if slices.Contains(faultyNodes, node) {
+			continue
+		}
 		err := r.RetryUntilSettled(func(int) error {
 			var writes []*operation
 			for _, index := range r.GetPermanentIndices() {

@@ -23,7 +23,7 @@ const (
 	longRoundPeriod   = 8
 	longFaultDuration = 6 * time.Second
 	lookupTimeout     = 200 * time.Millisecond
-	// Of additionalLoadPeriod rounds, one has alias changes and one has large updates.
+	// Of additionalLoadPeriod rounds, one each has alias changes, a change of the secondary indexes, and large updates.
 	additionalLoadPeriod = 6
 )
 
@@ -52,6 +52,11 @@ func (r *runner) runRound(ctx context.Context) error {
 	switch r.roundCount % additionalLoadPeriod {
 	case 2:
 		runBesideFaults = r.recorder.RunAliasLoad
+	case 3:
+		// The faults of this round meet the build of a secondary index.
+		if err := r.recorder.SetIndexedFields(1 + r.roundCount/additionalLoadPeriod); err != nil {
+			return err
+		}
 	case 4:
 		runBesideFaults = r.recorder.RunLargeUpdates
 	}
