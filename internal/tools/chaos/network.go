@@ -22,7 +22,7 @@ type link struct{ from, to string }
 // source of a connection without privileges. Client traffic does not pass through it.
 type Network struct {
 	mutex sync.Mutex
-	// nextAddress is invalid until the first process is added.
+	// nextAddress is invalid until the subnet is reserved.
 	nextAddress  netip.Addr
 	linksChanged sync.Cond
 	names        map[netip.Addr]string
@@ -43,6 +43,26 @@ func NewNetwork() *Network {
 	return n
 }
 
+func (n *Network) reserveSubnet() (err error) {
+	if !n.nextAddress.IsValid() {
+		if n.nextAddress, err = devcluster.ReserveSubnet(); err != nil {
+			return fmt.Errorf("partitions need all of 127.0.0.0/8 on the loopback interface, as on Linux: %w", err)
+		}
+	}
+	return nil
+}
+
+// listNextAddresses returns the IP addresses of the next processCount processes.
+func (n *Network) listNextAddresses(processCount int) (addresses []string, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	err = n.reserveSubnet()
+	for address := n.nextAddress; err == nil && len(addresses) < processCount; address = address.Next() {
+		addresses = append(addresses, address.String())
+	}
+	return addresses, err
+}
+
 // AddProcess moves the process to its own IP address, and makes it advertise a new proxy.
 func (n *Network) AddProcess(spec *devcluster.Spec) error {
 	_, port, err := net.SplitHostPort(spec.ListenAddress)
@@ -54,10 +74,8 @@ func (n *Network) AddProcess(spec *devcluster.Spec) error {
 	if len(n.names) == MaxProcessCount {
 		return fmt.Errorf("a fault network holds at most %d processes", MaxProcessCount)
 	}
-	if len(n.names) == 0 {
-		if n.nextAddress, err = devcluster.ReserveSubnet(); err != nil {
-			return fmt.Errorf("partitions need all of 127.0.0.0/8 on the loopback interface, as on Linux: %w", err)
-		}
+	if err := n.reserveSubnet(); err != nil {
+		return err
 	}
 	address := n.nextAddress
 	n.nextAddress = address.Next()

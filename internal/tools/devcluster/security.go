@@ -21,14 +21,15 @@ const AdminPasswordFileName = "admin-password"
 
 // EnableSecurity makes the cluster use mutual TLS, HTTPS and authentication. It creates the CA, the
 // certificate and the admin's password in DataDirectory unless they exist.
-func (o *Options) EnableSecurity() error {
+// The certificates also cover additionalHosts.
+func (o *Options) EnableSecurity(additionalHosts ...string) error {
 	const certificateValidity = 5 * 365 * 24 * time.Hour
 	directory, err := filepath.Abs(o.DataDirectory)
 	if err != nil {
 		return err
 	}
 	tlsDirectory, passwordPath := filepath.Join(directory, "tls"), filepath.Join(directory, AdminPasswordFileName)
-	hosts := []string{cmp.Or(o.Host, DefaultHost), "localhost"}
+	hosts := append([]string{cmp.Or(o.Host, DefaultHost), "localhost"}, additionalHosts...)
 	password, err := config.ReadSecretFile(passwordPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		password = rand.Text()
