@@ -52,6 +52,11 @@ func (c *checker) checkSubstitution(previousState *cluster.State, previous, shar
 			c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
 		}
 	}
+	if previous.UsesLogCopies() && len(shard.InSync) > len(previous.InSync) && previousState.CountWorkingMembers(previous) == len(previous.InSync) &&
+		previousState.SharesRackNeedlessly(previous, 2) && slices.ContainsFunc(shard.InSync, (*protocol.Copy).IsPendingLogCopy) {
+		c.world.countEvent("log copy replaced in a shared rack")
+		c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
+	}
 	if base := previous.FindBaseCopy(shard.PrimaryCopyId); base != nil && previousState.Nodes[base.NodeId].GetSlowness() != nil {
 		c.world.countEvent("slow base copy promoted")
 	}

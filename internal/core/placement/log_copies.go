@@ -73,8 +73,8 @@ func (p *Planner) PlanLogCopies(shard *protocol.Shard, removedIDs []protocol.Cop
 	for range missingCount {
 		best := slices.MinFunc(candidates, func(a, b *nodeEntry) int {
 			return cmp.Or(
-				compareBools(a.condition.IsSlow, b.condition.IsSlow),
 				cmp.Compare(getRackConflict(a, workingNodes), getRackConflict(b, workingNodes)),
+				compareBools(a.condition.IsSlow, b.condition.IsSlow),
 				cmp.Compare(a.logCopyCount, b.logCopyCount),
 			)
 		})

@@ -210,6 +210,10 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size, traffic: entry.traffic.writeRate,
 		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
 	}
+	if copies.usableCount < int(shard.MinInSyncCopies) {
+		// The new copy will acknowledge writes beside the working members, so their racks weigh twice.
+		query.retainedNodes = slices.Concat(copies.retainedNodes, copies.finalNodes)
+	}
 	query.avoidsFullNodes = size > 0 && !query.ignoresReservations
 	query.leavesHeadroom = !p.waitsForFullMember(shard)
 	query.avoidsBackoff = shard.TargetCopyCount == 1

@@ -39,10 +39,32 @@ func (p *Planner) CanSubstituteLogCopies(shard *protocol.Shard, node protocol.No
 }
 
 // PlanSubstitute returns the node of the one log copy that replaces the member on replacedID, or zero.
-// A node that sheds primaries gets fewer log copies.
 func (p *Planner) PlanSubstitute(shard *protocol.Shard, replacedID protocol.NodeID) protocol.NodeID {
 	nodes, missingCount := p.listSubstituteNodes(shard, replacedID)
-	if missingCount != 1 || len(nodes) == 0 {
+	if missingCount != 1 {
+		return 0
+	}
+	return p.chooseSubstitute(shard, nodes)
+}
+
+// PlanRelocation returns a node in another rack for the log copy on replacedID, if all members work and share one rack, or zero.
+func (p *Planner) PlanRelocation(shard *protocol.Shard, replacedID protocol.NodeID) protocol.NodeID {
+	rack := p.nodes[replacedID].record.Rack
+	if slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return !p.state.IsMemberWorking(member) || p.nodes[member.NodeId].record.Rack != rack
+	}) {
+		return 0
+	}
+	nodes, missingCount := p.listSubstituteNodes(shard, replacedID)
+	if missingCount != 1 {
+		return 0
+	}
+	return p.chooseSubstitute(shard, slices.DeleteFunc(nodes, func(node *nodeEntry) bool { return node.record.Rack == rack }))
+}
+
+// chooseSubstitute returns zero without nodes. A node that sheds primaries gets fewer log copies.
+func (p *Planner) chooseSubstitute(shard *protocol.Shard, nodes []*nodeEntry) protocol.NodeID {
+	if len(nodes) == 0 {
 		return 0
 	}
 	getCost := func(node *nodeEntry) int { return (node.logCopyCount + 1) * (int(node.condition.ShedLevel) + 1) }

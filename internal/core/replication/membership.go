@@ -97,7 +97,7 @@ func (p *primary) applyConfiguration() {
 
 func (p *primary) applyConfigVersion() {
 	m := p.manager
-	wasSealed := p.isSealed()
+	wasSealed, wasRelocationDue := p.isSealed(), p.isRelocationDue()
 	p.configVersion, p.configRound, p.lastChange = p.config.ConfigVersion, p.round+1, nil
 	if p.voidSealTime != 0 && m.now >= p.voidSealTime {
 		p.sealTimeout = min(2*p.sealTimeout, m.options.SealTimeout<<maxBackoffShift)
@@ -111,6 +111,9 @@ func (p *primary) applyConfigVersion() {
 		f := p.findFollower(listed.Id)
 		if f == nil {
 			f = p.newFollower(listed)
+			if wasRelocationDue && listed.IsPendingLogCopy() {
+				p.relocation.startAttempt(m.now, m.options.FailureTimeout)
+			}
 		} else if f.member != nil {
 			f.resetRecoveryProgress()
 		}
@@ -165,7 +168,8 @@ func (f *follower) advanceAddition() {
 	m := p.manager
 	isUrgent := !p.hasEnoughHealthyMembers()
 	if !f.needsAddition() || f.member.GetIsDamaged() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 || f.isBusyLogCopy() ||
-		f.deferToSubstitute() || (f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
+		f.deferToSubstitute() || f.deferToRelocation() ||
+		(f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return
 	}

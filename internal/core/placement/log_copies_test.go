@@ -1,0 +1,43 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+
+	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/placement"
+	"syncset/internal/core/protocol"
+)
+
+// newLostRackFixture has one shard with its primary on node 1 and a failed member on node 2. Nodes 3 and 6 form a lost
+// rack. Node 4 shares the primary's rack, and node 5 that of the failed member.
+func newLostRackFixture(t *testing.T) *fixture {
+	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 4}, 6, 3)
+	f.applyChanges(clustertest.BuildIndexCreation("scans", 1, 2))
+	f.applyPlacements(&protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{1, 2, 3}})
+	for _, failed := range slices.Backward(slices.Clone(f.state.GetShard(1).InSync[1:])) {
+		f.applyPlacements(&protocol.Placement{ShardId: 1, ConfigVersion: f.state.GetShard(1).ConfigVersion, FailedCopyIds: []protocol.CopyID{failed.Id}})
+	}
+	for _, id := range []protocol.NodeID{3, 6} {
+		f.planner.SetNodeCondition(id, placement.NodeCondition{})
+	}
+	return f
+}
+
+func TestUrgentRebuildAvoidsTheRackOfThePrimary(t *testing.T) {
+	f := newLostRackFixture(t)
+	f.planner.SetNodeCondition(2, placement.NodeCondition{IsUp: true})
+	if steps := f.buildPlan(false).Placements; len(steps) != 1 || !slices.Equal(steps[0].AddedNodeIds, []protocol.NodeID{5}) {
+		t.Errorf("placements=%v, expected a new copy on node 5", steps)
+	}
+}
+
+func TestLogCopyPrefersASlowNodeToTheRackOfThePrimary(t *testing.T) {
+	f := newLostRackFixture(t)
+	slowCondition := healthyCondition
+	slowCondition.IsSlow = true
+	f.planner.SetNodeCondition(5, slowCondition)
+	if nodeIDs := f.planner.PlanLogCopies(f.state.GetShard(1), nil); !slices.Equal(nodeIDs, []protocol.NodeID{5}) {
+		t.Errorf("nodeIDs=%v, expected node 5", nodeIDs)
+	}
+}
