@@ -64,11 +64,22 @@ In 8,000 seeds that have the new faults, before the fix for idle shards, the sim
 
 It has not been run on 24 machines.
 
+## Racks
+
+[A test](tests/log-copies-for-slow-members.md) found three ways in which both members stayed in one rack although another rack had a working node.
+
+| Case | Change |
+|---|---|
+| A promoted base copy has its log copy in its own rack. With the old primary dead, that lasted for the whole rebuild, so the substitution had cost a rack | The primary asks for a replacement in another rack, by the transition that replaces a log copy on a full disk |
+| The replacement of a failed member preferred a fast node in the primary's rack to a slow one in another | The rack now comes first, as it does for a slow complete member |
+| An urgent rebuild weighed the rack of a stalled member like that of the primary | The racks of working members now weigh twice |
+
+Writes wait until a relocated log copy has all entries since `log_start`. So only a shard with a complete copy on a slow node relocates, because other log copies can be hours old. The wait is bounded, and its repetition backs off.
+Filling the new log copy outside the required set would avoid that wait, but would be a new transition.
+
 ## Limits
 
 - A shard whose two complete copies are both on slow disks still waits for one of them, because a log copy cannot lead.
 - Each verdict needs a first stall, which delays writes. So does the first stall after the probation.
-- A slow base copy that succeeds a failed primary has its log copy in its own rack, until the old primary returns or a rebuild ends.
 - A slow node that has since been given more primaries, and then becomes much slower, is substituted only once it stalls for the failure timeout.
-- An urgent rebuild for a failed member on a live node may still choose the primary's rack. That now takes a shard without a log copy, such as an idle one on a node without a verdict.
 - A new leader starts the minute of each log copy again.
