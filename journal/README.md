@@ -173,6 +173,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 
 - [A second reading of cluster version 5](tests/second-reading-of-version-5.md)
 - [A test of log copies](tests/log-copies.md)
+- [A test of log copies for slow members](tests/log-copies-for-slow-members.md)
 - [A test of searches by fields](tests/queries.md)
 - [A test of secondary indexes](tests/secondary-indexes.md)
 - [A test of grants on searches](tests/search-grants.md)
