@@ -113,6 +113,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	for _, shard := range entry.delta.GetShards() {
 		c.recordRestoreChange(previous.GetShard(shard.Id), shard, requestTime)
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)
+		c.checkChurn(previous.GetShard(shard.Id), shard)
 		c.recordCatalogChange(previous.GetShard(shard.Id), shard)
 	}
 }

@@ -81,6 +81,7 @@ func (w *world) injectFault(target *node) {
 		return
 	}
 	w.saveImages()
+	w.lastFaultTime = w.now
 	chosen := drawElement(w.scheduler, w.options.faults...)
 	w.writeTrace("FAULT %s target=%s", chosen.name, target.name)
 	chosen.inject(w, target)

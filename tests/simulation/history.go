@@ -22,6 +22,8 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
+	// changeTimes has the recent changes of the primary or the members.
+	changeTimes []time.Duration
 	// awaitedPeriodIndex is the latest of checker.retentionPeriods for whose start an ActionAwaitState has completed.
 	awaitedPeriodIndex int
 	// acknowledgedSeqNo is the highest in a write's result, and acknowledgedTerm

@@ -37,6 +37,7 @@ type world struct {
 	snapshots []shardSnapshot
 
 	isInjectingFaults bool
+	lastFaultTime     time.Duration
 	// onHandoff, if not nil, runs when a planned handoff commits, before any process is sent that state.
 	onHandoff func()
 	// oldNodes got an old disk, and had not caught up at the latest rollback. oldController was the latest to get one.

@@ -1,6 +1,10 @@
 package replication
 
-import "slices"
+import (
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
 
 // substitutionRetryFactor, times FailureTimeout, is how long a slow member stays after its log copy has failed.
 // Each such attempt can delay writes by FailureTimeout.
@@ -25,7 +29,7 @@ func (f *follower) isUsableLogCopy() bool {
 // If that log copy does not work, it postpones the request for the next one.
 func (f *follower) deferToSubstitute() bool {
 	p, m := f.primary, f.primary.manager
-	if !p.config.UsesLogCopies() || f.member.GetIsLogCopy() || !m.state.IsCopySubstituted(p.config, f.node) {
+	if !p.config.UsesLogCopies() || f.member.GetIsLogCopy() || !m.state.IsCopySubstituted(p.config, f.node) && !f.isExcludedBesideSubstitute() {
 		return false
 	}
 	if slices.ContainsFunc(p.followers, (*follower).isUsableLogCopy) {
@@ -33,4 +37,18 @@ func (f *follower) deferToSubstitute() bool {
 	}
 	p.nextSubstitutionTime = m.now + substitutionRetryFactor*m.options.FailureTimeout
 	return false
+}
+
+// isExcludedBesideSubstitute reports whether the follower is a second slow copy, which was excluded before a log copy replaced the
+// first. Its addition would release that log copy. The first copy would then return and exclude it again, without end.
+func (f *follower) isExcludedBesideSubstitute() bool {
+	p, state := f.primary, f.primary.manager.state
+	if f.member != nil || p.config.FindBaseCopy(f.id) != nil || !state.Nodes[f.node].GetSlowness().GetExcludesCopies() {
+		return false
+	}
+	isSubstituted := func(listed *protocol.Copy) bool {
+		return listed.Id != p.id && state.IsCopySubstituted(p.config, listed.NodeId)
+	}
+	return (slices.ContainsFunc(p.config.InSync, isSubstituted) || slices.ContainsFunc(p.config.BaseCopies, isSubstituted)) &&
+		!state.NeedsRackOfNode(p.config, f.node, func(member *protocol.Copy) bool { return !isSubstituted(member) })
 }
