@@ -6,42 +6,45 @@ import "time"
 // Each pair of utilizations is a hysteresis. See journal/cpu-time.md.
 const (
 	utilizationWindow = 20 * time.Millisecond
-	// Above highReadUtilization, workers execute clients' reads, also those that need no disk.
-	highReadUtilization = 0.6
-	lowReadUtilization  = 0.4
-	// Each window above highForkUtilization halves loopLoad.workPerThread, and each below lowForkUtilization doubles it.
+	// These set and clear loopLoad.isBusy.
+	highBusyUtilization = 0.6
+	lowBusyUtilization  = 0.4
+	// Each window above highForkUtilization raises loopLoad.forkLevel, and each below lowForkUtilization lowers it.
 	highForkUtilization = 0.85
 	lowForkUtilization  = 0.75
-	minWorkPerThread    = 150 * time.Microsecond
-	maxWorkPerThread    = 1200 * time.Microsecond
+	// Each level halves maxWorkPerThread.
+	maxForkLevel     = 3
+	maxWorkPerThread = 1200 * time.Microsecond
 )
 
 // loopLoad measures the event loop's utilization. It changes only between iterations.
 type loopLoad struct {
 	// The iterations have taken busyTime since the uptime windowStartTime.
 	windowStartTime, busyTime time.Duration
-	// workPerThread is forkJoin.minWork.
-	workPerThread time.Duration
-	offloadsReads bool
+	// isBusy moves clients' reads and the sending of frames to other goroutines.
+	isBusy    bool
+	forkLevel int
 }
 
-func newLoopLoad() loopLoad {
-	return loopLoad{workPerThread: maxWorkPerThread}
+// getWorkPerThread returns forkJoin.minWork.
+func (l *loopLoad) getWorkPerThread() time.Duration {
+	return maxWorkPerThread >> l.forkLevel
 }
 
 // observeIteration takes uptimes.
-func (l *loopLoad) observeIteration(startTime, endTime time.Duration) {
+func (l *loopLoad) observeIteration(startTime, endTime time.Duration) (hasWindowEnded bool) {
 	l.busyTime += endTime - startTime
 	window := endTime - l.windowStartTime
 	if window < utilizationWindow {
-		return
+		return false
 	}
 	utilization := float64(l.busyTime) / float64(window)
 	l.windowStartTime, l.busyTime = endTime, 0
-	l.offloadsReads = utilization > highReadUtilization || l.offloadsReads && utilization >= lowReadUtilization
+	l.isBusy = utilization > highBusyUtilization || l.isBusy && utilization >= lowBusyUtilization
 	if utilization > highForkUtilization {
-		l.workPerThread = max(l.workPerThread/2, minWorkPerThread)
+		l.forkLevel = min(l.forkLevel+1, maxForkLevel)
 	} else if utilization < lowForkUtilization {
-		l.workPerThread = min(l.workPerThread*2, maxWorkPerThread)
+		l.forkLevel = max(l.forkLevel-1, 0)
 	}
+	return true
 }

@@ -31,6 +31,7 @@ type Conn struct {
 	peerClusterID string
 	writeMutex    sync.Mutex
 	closeOnce     sync.Once
+	deferred      deferredWriter
 }
 
 // WriteFrame sends payload, which the caller may reuse on return.
