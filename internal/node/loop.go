@@ -93,9 +93,6 @@ func (l *eventLoop) runIteration() time.Duration {
 	}
 	l.taken.reset()
 	l.observer.endIteration()
-	if hasWindowEnded := l.load.loop.observeIteration(now.Sub(processStartTime), time.Since(processStartTime)); hasWindowEnded {
-		l.mesh.SetSendsDeferred(l.load.loop.isBusy)
-	}
 	if defersRequests {
 		l.inbox.deferRequests()
 	}

@@ -6,45 +6,42 @@ import "time"
 // Each pair of utilizations is a hysteresis. See journal/cpu-time.md.
 const (
 	utilizationWindow = 20 * time.Millisecond
-	// These set and clear loopLoad.isBusy.
-	highBusyUtilization = 0.6
-	lowBusyUtilization  = 0.4
-	// Each window above highForkUtilization raises loopLoad.forkLevel, and each below lowForkUtilization lowers it.
+	// Above highReadUtilization, workers execute clients' reads, also those that need no disk.
+	highReadUtilization = 0.6
+	lowReadUtilization  = 0.4
+	// Each window above highForkUtilization halves loopLoad.workPerThread, and each below lowForkUtilization doubles it.
 	highForkUtilization = 0.85
 	lowForkUtilization  = 0.75
-	// Each level halves maxWorkPerThread.
-	maxForkLevel     = 3
-	maxWorkPerThread = 1200 * time.Microsecond
+	minWorkPerThread    = 150 * time.Microsecond
+	maxWorkPerThread    = 1200 * time.Microsecond
 )
 
 // loopLoad measures the event loop's utilization. It changes only between iterations.
 type loopLoad struct {
 	// The iterations have taken busyTime since the uptime windowStartTime.
 	windowStartTime, busyTime time.Duration
-	// isBusy moves clients' reads and the sending of frames to other goroutines.
-	isBusy    bool
-	forkLevel int
+	// workPerThread is forkJoin.minWork.
+	workPerThread time.Duration
+	offloadsReads bool
 }
 
-// getWorkPerThread returns forkJoin.minWork.
-func (l *loopLoad) getWorkPerThread() time.Duration {
-	return maxWorkPerThread >> l.forkLevel
+func newLoopLoad() loopLoad {
+	return loopLoad{workPerThread: maxWorkPerThread}
 }
 
 // observeIteration takes uptimes.
-func (l *loopLoad) observeIteration(startTime, endTime time.Duration) (hasWindowEnded bool) {
+func (l *loopLoad) observeIteration(startTime, endTime time.Duration) {
 	l.busyTime += endTime - startTime
 	window := endTime - l.windowStartTime
 	if window < utilizationWindow {
-		return false
+		return
 	}
 	utilization := float64(l.busyTime) / float64(window)
 	l.windowStartTime, l.busyTime = endTime, 0
-	l.isBusy = utilization > highBusyUtilization || l.isBusy && utilization >= lowBusyUtilization
+	l.offloadsReads = utilization > highReadUtilization || l.offloadsReads && utilization >= lowReadUtilization
 	if utilization > highForkUtilization {
-		l.forkLevel = min(l.forkLevel+1, maxForkLevel)
+		l.workPerThread = max(l.workPerThread/2, minWorkPerThread)
 	} else if utilization < lowForkUtilization {
-		l.forkLevel = max(l.forkLevel-1, 0)
+		l.workPerThread = min(l.workPerThread*2, maxWorkPerThread)
 	}
-	return true
 }

@@ -6,16 +6,16 @@ import (
 )
 
 func TestLoopUsesOtherThreadsOnlyWhileItIsBusy(t *testing.T) {
-	load, now := loopLoad{}, time.Duration(0)
+	load, now := newLoopLoad(), time.Duration(0)
 	for _, phase := range []struct {
 		busyPercent           time.Duration
 		expectedWorkPerThread time.Duration
-		expectsBusy           bool
+		expectsOffloadedReads bool
 	}{
 		{50, maxWorkPerThread, false},
 		{80, maxWorkPerThread, true},
-		{95, maxWorkPerThread >> maxForkLevel, true},
-		{80, maxWorkPerThread >> maxForkLevel, true},
+		{95, minWorkPerThread, true},
+		{80, minWorkPerThread, true},
 		{50, maxWorkPerThread, true},
 		{30, maxWorkPerThread, false},
 	} {
@@ -23,8 +23,8 @@ func TestLoopUsesOtherThreadsOnlyWhileItIsBusy(t *testing.T) {
 			now += time.Millisecond
 			load.observeIteration(now-time.Millisecond*phase.busyPercent/100, now)
 		}
-		if load.getWorkPerThread() != phase.expectedWorkPerThread || load.isBusy != phase.expectsBusy {
-			t.Errorf("%+v: workPerThread=%v and isBusy=%t", phase, load.getWorkPerThread(), load.isBusy)
+		if load.workPerThread != phase.expectedWorkPerThread || load.offloadsReads != phase.expectsOffloadedReads {
+			t.Errorf("%+v: workPerThread=%v and offloadsReads=%t", phase, load.workPerThread, load.offloadsReads)
 		}
 	}
 }

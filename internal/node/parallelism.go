@@ -45,8 +45,6 @@ const (
 
 // loadMonitor connects the event loop with adaptParallelism.
 type loadMonitor struct {
-	// loop belongs to the event loop and its tasks.
-	loop             loopLoad
 	isSingleThreaded atomic.Bool
 	// The others cover the time since the last sample.
 	hasSyncedLog, hasReadDisk                atomic.Bool

@@ -46,6 +46,7 @@ type storage struct {
 	backup    *backup.Service
 	scrubber  *scrub.Scrubber
 	health    healthMonitor
+	loopLoad  loopLoad
 	space     diskspace.Allocator
 	reserves  *diskspace.Reserves
 	// openedLog is log for the engine's goroutines, which can flush and merge before the log is open.
@@ -86,7 +87,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	options := env.options
 	options.applyDiskDefaults(usage.TotalBytes)
 	options.Logger.Info("resource limits", "memory_budget", options.MemoryBudget, "scrub_rate", options.ScrubRate, "log_retention_size", options.LogRetentionSize)
-	s = &storage{environment: env, directory: directory, endpoint: endpoint, reserves: reserves}
+	s = &storage{environment: env, directory: directory, endpoint: endpoint, reserves: reserves, loopLoad: newLoopLoad()}
 	s.space.MeasureUsage = s.measureDiskUsage
 	s.savedStates, err = openStateStore(directory.path)
 	if err != nil {

@@ -39,6 +39,7 @@ func (s *storage) endIteration() {
 	s.workers.dispatchJobs()
 	s.workers.cachedKeyCount.Store(0)
 	s.health.iterationStart.Store(0)
+	s.loopLoad.observeIteration(s.iterationTime.Sub(processStartTime), time.Since(processStartTime))
 }
 
 func (s *storage) observeSync(batch uint64) {
@@ -48,7 +49,7 @@ func (s *storage) observeSync(batch uint64) {
 }
 
 func (s *storage) RunTasks(taskCount int, runTask func(index int)) {
-	forkJoin{getLoopThreadCount(), s.load.loop.getWorkPerThread(), &s.load.threadWaitTime}.runTasks(taskCount, runTask)
+	forkJoin{getLoopThreadCount(), s.loopLoad.workPerThread, &s.load.threadWaitTime}.runTasks(taskCount, runTask)
 }
 
 func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
@@ -56,7 +57,7 @@ func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
 	case *replication.LookupJob:
 		return !job.NeedsMerge && s.workers.runCachedJob(job, len(job.Writes))
 	case *replication.ReadJob:
-		return !s.load.loop.isBusy && job.Read.Query == nil && !job.IsScan && s.workers.runCachedJob(job, max(1, len(job.Read.Keys)))
+		return !s.loopLoad.offloadsReads && job.Read.Query == nil && !job.IsScan && s.workers.runCachedJob(job, max(1, len(job.Read.Keys)))
 	}
 	return false
 }

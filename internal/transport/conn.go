@@ -31,7 +31,6 @@ type Conn struct {
 	peerClusterID string
 	writeMutex    sync.Mutex
 	closeOnce     sync.Once
-	deferred      deferredWriter
 }
 
 // WriteFrame sends payload, which the caller may reuse on return.

@@ -42,7 +42,6 @@ type Mesh struct {
 	dialLimiter    handshakeLimiter
 	connectedCount atomic.Int64
 	isClosed       atomic.Bool
-	defersSends    atomic.Bool
 
 	mutex sync.RWMutex
 	peers map[protocol.NodeID]*peer
@@ -63,11 +62,6 @@ func (m *Mesh) Send(to protocol.NodeID, frame []byte) {
 	if p := m.findPeer(to); p != nil {
 		p.sendFrame(frame)
 	}
-}
-
-// SetSendsDeferred selects whether Send leaves the work for a small frame to another goroutine, which costs a wake-up.
-func (m *Mesh) SetSendsDeferred(isDeferred bool) {
-	m.defersSends.Store(isDeferred)
 }
 
 // Disconnect closes the connection to the node, cancels a dial and drops unsent frames. OnPeerDown

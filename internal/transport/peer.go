@@ -211,15 +211,11 @@ func (p *peer) logFailure(message string, err error) {
 	}
 }
 
-func (p *peer) logSendFailure(err error) {
-	p.logFailure("cannot send to a node", err)
-}
-
 // The methods below require p.mutex.
 
 func (p *peer) writeFrame(frame []byte) {
-	if err := p.conn.writeMeshFrame(frame, p.mesh.defersSends.Load(), p); err != nil {
-		p.logSendFailure(err)
+	if err := writeFrame(recordWriter{p.conn}, frame); err != nil {
+		p.logFailure("cannot send to a node", err)
 		p.closeConn()
 	}
 }
