@@ -120,6 +120,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 
 - [Batching and thread wake-ups in the node](batching.md)
 - [One event loop on several cores](stripes.md)
+- [The CPU time of the main job](cpu-time.md)
 - [A trace of one write](write-path-trace.md)
 - [Polling instead of waking for each packet](polling.md) (since removed)
 - [How many threads a node runs](thread-count.md)

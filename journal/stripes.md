@@ -66,6 +66,7 @@ On six nodes at 16,800 requests/s the p99 fell from 0.56 to 0.49 times that of 0
 Those runs were shorter than the earlier ones and include all other changes since then. The cause was not isolated; forks at this load are the first suspect.
 
 One run each with TLS, two gateways and 4 cores per node was limited by the gateways and the generator: 118,000 requests/s against 121,000 for 0.4.0, on 1.8 instead of 1.3 cores per node, with a p99 of 47 instead of 57 ms.
+[The forks were the cause](cpu-time.md), and their threshold now follows the loop's utilization.
 
 ## Roofline
 
