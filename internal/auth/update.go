@@ -50,6 +50,7 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
 	if state.HasVersion(cluster.VersionStandby) {
 		user.ChangeVersion, user.CreationVersion = state.Version+1, existing.GetCreationVersion()
+		user.SourceStateVersion = existing.GetSourceStateVersion() // A tail reports such a user if its source has deleted it.
 		if existing == nil {
 			user.CreationVersion = user.ChangeVersion
 		}

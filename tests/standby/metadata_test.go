@@ -74,6 +74,11 @@ func startReplicator(t *testing.T, from, to secureSite, flags ...string) *devclu
 // startSitesWithUsers returns a caught-up standby of index "scans", whose replicator has ended.
 func startSitesWithUsers(t *testing.T, names ...string) (east, west secureSite) {
 	east, west = startSmallSecureSite(t), startSmallSecureSite(t)
+	copyUsers(t, east, west, names...)
+	return east, west
+}
+
+func copyUsers(t *testing.T, east, west secureSite, names ...string) {
 	east.RequireIndex("scans", 1, 0)
 	for _, name := range names {
 		east.putUser(name, "first-password", "write:scans")
@@ -81,7 +86,6 @@ func startSitesWithUsers(t *testing.T, names ...string) (east, west secureSite) 
 	defer startReplicator(t, east, west).Kill()
 	waitForValue(t, west.Cluster, usersPath, "#", fmt.Sprint(1+len(names)))
 	waitUntilCaughtUp(t, west.Cluster)
-	return east, west
 }
 
 func listTailArguments(t *testing.T, from, to secureSite) []string {

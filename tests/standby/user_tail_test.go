@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -98,5 +99,88 @@ func TestTailMergesTheUsersOfASourceThatHasReturnedToDiskImages(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// startSitesWithRepository is startSitesWithUsers for sites that can both read a snapshot.
+func startSitesWithRepository(t *testing.T, names ...string) (east, west secureSite) {
+	options := devcluster.Options{NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--repository-path=" + t.TempDir()}}
+	east.Cluster, east.login = startSecureSite(t, options)
+	west.Cluster, west.login = startSecureSite(t, options)
+	copyUsers(t, east, west, names...)
+	return east, west
+}
+
+// promoteRestoredIndex seeds a standby from a snapshot, and promotes it before a replicator has run.
+func promoteRestoredIndex(t *testing.T, from, to secureSite, name string) {
+	t.Helper()
+	from.RequireStatus(http.StatusCreated, http.MethodPost, "/"+name+"/_doc", "{}")
+	from.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type":"fs","settings":{"location":"backups"}}`)
+	from.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/seed?wait_for_completion=true", "")
+	to.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type":"fs","settings":{"location":"backups","readonly":true}}`)
+	to.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/seed/_restore?wait_for_completion=true", `{"indices":"`+name+`","index_settings":{"index.standby":true}}`)
+	requireCommand(t, append([]string{"promote-standby", "--allow-incomplete", "--index", name, "--url", joinURLs(to.Cluster)}, listLoginFlags("--", to.login)...)...)
+}
+
+func TestTailRevokesUsersAfterAFailbackWithoutACopyOfTheUsers(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithRepository(t, "changed-at-east", "revoked-at-west", "rotated", "unchanged")
+	west.promoteIndex(t, "scans")
+	recoverTail(t, east, west)
+	west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/revoked-at-west", "")
+	west.putUser("rotated", "second-password", "write:scans")
+	east.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+	promoteRestoredIndex(t, west, east, "scans")
+	east.putUser("changed-at-east", "second-password", "write:scans")
+	recoverTail(t, west, east)
+	for _, name := range []string{"changed-at-east", "revoked-at-west", "rotated"} {
+		east.requireWriteStatus(t, name, "first-password", http.StatusUnauthorized)
+	}
+	for name, password := range map[string]string{"changed-at-east": "second-password", "rotated": "second-password", "unchanged": "first-password"} {
+		east.requireWriteStatus(t, name, password, http.StatusCreated)
+	}
+}
+
+// The other site still has its replica of the user, because the replicator of that direction is down.
+func TestTailDoesNotReturnAUserToTheSiteThatHasRevokedIt(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithRepository(t, "stolen")
+	west.RequireIndex("states", 1, 0)
+	east.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/stolen", "")
+	promoteRestoredIndex(t, west, east, "states")
+	requireCommand(t, append(listTailArguments(t, west, east), "--index=states")...)
+	east.requireWriteStatus(t, "stolen", "first-password", http.StatusUnauthorized)
+}
+
+func TestTailsOfSeveralIndicesRestoreNoRevokedUser(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithRepository(t, "revoked-at-east", "revoked-at-west", "revoked-between")
+	east.RequireIndex("states", 1, 0)
+	east.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/revoked-at-east", "")
+	for _, name := range []string{"new", "new-and-revoked"} {
+		east.putUser(name, "first-password", "write:scans")
+	}
+	west.promoteIndex(t, "scans")
+	west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/revoked-at-west", "")
+	recoverTail(t, east, west)
+	for _, name := range []string{"new-and-revoked", "revoked-between"} { // No tail is pending, so these get no tombstones.
+		west.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/"+name, "")
+	}
+	promoteRestoredIndex(t, east, west, "states")
+	requireCommand(t, append(listTailArguments(t, east, west), "--index=states")...)
+	waitForValue(t, west.Cluster, usersPath, namesQuery, `["admin","new"]`)
+}
+
+// A change of the grants keeps the password, which the old site has revoked.
+func TestTailLogsAUserThatOneSiteHasDeletedAndTheOtherChanged(t *testing.T) {
+	t.Parallel()
+	east, west := startSitesWithUsers(t, "stolen")
+	east.RequireStatus(http.StatusOK, http.MethodDelete, usersPath+"/stolen", "")
+	west.promoteIndex(t, "scans")
+	west.putUser("only-west", "first-password", "write:scans")
+	west.RequireStatus(http.StatusOK, http.MethodPut, usersPath+"/stolen", `{"grants":["write:scans","read:scans"]}`)
+	output, err := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), listTailArguments(t, east, west)...).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "stolen") || strings.Contains(string(output), "only-west") {
+		t.Errorf("the recovery has the error %v and the output %s, expected a warning about the user stolen", err, output)
 	}
 }

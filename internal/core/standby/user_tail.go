@@ -16,19 +16,23 @@ func FindCommonVersion(copied *protocol.StandbyMetadata, source *protocol.Source
 
 // PlanUserTail returns the changes that source, whose state has sourceVersion, has made since the last state that it has in
 // common with the copied one. A user that a client has changed or deleted in state since the promotion stays as it is.
+// If index was promoted before the first copy of a failback, the plan takes over the users that PlanUsers would have.
 //
 // So does one that was copied from a state that source has lost, because source may have its revoked password. That user
 // loses its owner, so that the source's present state can then count as the copied one.
-func PlanUserTail(state *cluster.State, copied *protocol.StandbyMetadata, source *protocol.SourceMetadata, sourceVersion uint64) (plan UserPlan) {
+func PlanUserTail(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, sourceVersion uint64) (plan UserPlan) {
+	copied, claims := FindCopiedMetadata(state, index, source.ClusterId), newUserClaims(state, index, source)
 	commonVersion, hasLostState := FindCommonVersion(copied, source, sourceVersion)
 	isUnsent := func(version uint64) bool { return version > commonVersion || !copied.GetHasAllUsers() }
-	isReplicated := func(user *protocol.User) bool { return user.GetSourceClusterId() == source.ClusterId }
+	isReplicated := func(user *protocol.User) bool {
+		return user != nil && (user.SourceClusterId == source.ClusterId || !hasLostState && claims.isClaimedByFailback(user))
+	}
 	offeredUsers, names := make(map[string]*protocol.User, len(source.Users)), make([]string, 0, len(source.Users))
 	for _, offered := range source.Users {
 		offeredUsers[offered.Name], names = offered, append(names, offered.Name)
 	}
 	for name, own := range state.Users {
-		if isReplicated(own) && offeredUsers[name] == nil {
+		if isChangedReplica := own.SourceClusterId == "" && own.SourceStateVersion > 0; offeredUsers[name] == nil && (isReplicated(own) || isChangedReplica) {
 			names = append(names, name)
 		}
 	}
@@ -36,10 +40,13 @@ func PlanUserTail(state *cluster.State, copied *protocol.StandbyMetadata, source
 	for _, name := range names {
 		switch own, offered := state.Users[name], offeredUsers[name]; {
 		case own != nil && offered != nil && haveSameAccess(own, offered):
+		case offered != nil && offered.SourceClusterId == state.ClusterID: // The source has not yet copied its change or deletion.
 		case hasLostState && isReplicated(own) && own.SourceStateVersion > commonVersion:
 			plan.Users, plan.ShadowedNames = append(plan.Users, copyWithOwner(own, "")), append(plan.ShadowedNames, name)
-		case offered == nil:
+		case offered == nil && isReplicated(own):
 			plan.DeletedNames = append(plan.DeletedNames, name)
+		case offered == nil: // It may still have the password that source has revoked.
+			plan.ShadowedNames = append(plan.ShadowedNames, name)
 		case !isUnsent(offered.ChangeVersion):
 		case isReplicated(own) || own == nil && isUnsent(offered.CreationVersion) && !state.HasUserTombstone(name):
 			plan.Users = append(plan.Users, copyWithOwner(offered, source.ClusterId))

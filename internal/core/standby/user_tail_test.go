@@ -39,7 +39,7 @@ func TestPlanUserTailKeepsTheNewSitesChanges(t *testing.T) {
 		"changed in both histories":                 {isForked: true, own: copiedLater, offered: buildOffered("old", 1, 12), storedCount: 1, shadowedCount: 1},
 		"deleted in the lost states":                {isForked: true, offered: buildOffered("old", 5, 12)},
 	} {
-		state, source := &cluster.State{Users: map[string]*protocol.User{}}, &protocol.SourceMetadata{ClusterId: sourceID}
+		state, source := &cluster.State{ClusterID: "own", Users: map[string]*protocol.User{}}, &protocol.SourceMetadata{ClusterId: sourceID}
 		if test.own != nil {
 			state.Users[test.own.Name] = test.own
 		}
@@ -50,7 +50,7 @@ func TestPlanUserTailKeepsTheNewSitesChanges(t *testing.T) {
 		if source.Leaderships = copied.SourceLeaderships; test.isForked {
 			source.Leaderships = append(source.Leaderships, &protocol.Leadership{Id: 2, FirstVersion: 6})
 		}
-		plan := PlanUserTail(state, copied, source, 2*copiedVersion)
+		plan := PlanUserTail(state, &protocol.Index{StandbyMetadata: copied}, source, 2*copiedVersion)
 		if test.own == copiedLater && len(plan.Users) > 0 && !proto.Equal(plan.Users[0], copyWithOwner(copiedLater, "")) {
 			t.Errorf("%s: the plan stores %v, expected the copied user without an owner", name, plan.Users[0])
 		}

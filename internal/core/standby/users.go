@@ -66,13 +66,7 @@ type UserPlan struct {
 // the first copy after a failover from this cluster: the source may have revoked the users that it had then copied.
 // The cluster's own administrators are never taken over, because the replicator and the operators need them.
 func PlanUsers(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata) (plan UserPlan) {
-	former := source.FormerSource
-	isFailback := former.GetSourceClusterId() == state.ClusterID && former.HasAllUsers && !index.GetStandbyMetadata().GetHasAllUsers()
-	wasCopied := func(user *protocol.User) bool { return isFailback && user.ChangeVersion <= former.SourceStateVersion }
-	followers, isOffered := state.ListFollowingIndices(), make(map[string]bool, len(source.Users))
-	isClaimable := func(user *protocol.User) bool {
-		return followers[user.SourceClusterId] == "" && !access.Grants(user.Grants).IsAdministrator()
-	}
+	claims, isOffered := newUserClaims(state, index, source), make(map[string]bool, len(source.Users))
 	for _, offered := range source.Users {
 		isOffered[offered.Name] = true
 		switch own := state.Users[offered.Name]; {
@@ -83,19 +77,43 @@ func PlanUsers(state *cluster.State, index *protocol.Index, source *protocol.Sou
 				plan.Users = append(plan.Users, copyWithOwner(own, ""))
 			}
 		case own.GetSourceClusterId() == source.ClusterId && haveSameAccess(own, offered):
-		case own == nil || own.SourceClusterId == source.ClusterId || isClaimable(own) && (wasCopied(own) || haveSameAccess(own, offered)):
+		case own == nil || own.SourceClusterId == source.ClusterId || claims.isClaimedByFailback(own) || claims.isClaimable(own) && haveSameAccess(own, offered):
 			plan.Users = append(plan.Users, copyWithOwner(offered, source.ClusterId))
 		case !haveSameAccess(own, offered):
 			plan.ShadowedNames = append(plan.ShadowedNames, own.Name)
 		}
 	}
 	for name, own := range state.Users {
-		if !isOffered[name] && (own.SourceClusterId == source.ClusterId || wasCopied(own) && isClaimable(own)) {
+		if !isOffered[name] && (own.SourceClusterId == source.ClusterId || claims.isClaimedByFailback(own)) {
 			plan.DeletedNames = append(plan.DeletedNames, name)
 		}
 	}
 	slices.Sort(plan.DeletedNames)
 	return plan
+}
+
+// userClaims decides which of a cluster's own users a source may take over.
+type userClaims struct {
+	followers map[string]string
+	// former is the source's record of its last copy from the cluster. It is nil except before the first copy of a failback.
+	former *protocol.StandbyMetadata
+}
+
+func newUserClaims(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata) userClaims {
+	claims := userClaims{followers: state.ListFollowingIndices()}
+	if former := source.FormerSource; former.GetSourceClusterId() == state.ClusterID && former.GetHasAllUsers() && !index.GetStandbyMetadata().GetHasAllUsers() {
+		claims.former = former
+	}
+	return claims
+}
+
+func (c userClaims) isClaimable(user *protocol.User) bool {
+	return c.followers[user.SourceClusterId] == "" && !access.Grants(user.Grants).IsAdministrator()
+}
+
+// isClaimedByFailback reports whether user is claimable, and unchanged since the source copied it.
+func (c userClaims) isClaimedByFailback(user *protocol.User) bool {
+	return c.former != nil && user.ChangeVersion <= c.former.SourceStateVersion && c.isClaimable(user)
 }
 
 func haveSameAccess(a, b *protocol.User) bool {

@@ -47,15 +47,14 @@ func planTail(state *cluster.State, index *protocol.Index, source *protocol.Sour
 	if len(source.Users) == 0 || cmp.Or(index.StandbyMetadata.GetSourceClusterId(), source.ClusterId) != source.ClusterId || source.ClusterId == state.ClusterID {
 		return plan, nil
 	}
-	copied := standby.FindCopiedMetadata(state, index, source.ClusterId)
-	users := standby.PlanUserTail(state, copied, source, request.SourceStateVersion)
+	users := standby.PlanUserTail(state, index, source, request.SourceStateVersion)
 	if plan.shadowedNames = users.ShadowedNames; len(users.DeletedNames)+len(users.Users) > 0 {
 		plan.change, err = buildReplication(state, index, source, users, nil)
 	} else {
 		plan.change = buildConfirmation(index, source, request.SourceStateVersion, 0)
 	}
 	if plan.change != nil {
-		_, plan.change.HasLostSourceState = standby.FindCommonVersion(copied, source, request.SourceStateVersion)
+		_, plan.change.HasLostSourceState = standby.FindCommonVersion(standby.FindCopiedMetadata(state, index, source.ClusterId), source, request.SourceStateVersion)
 	}
 	return plan, err
 }
