@@ -7,6 +7,7 @@
 //	warm                    run all kinds of searches untimed
 //	order, newest, ...      time one kind of search, open-loop
 //	writes[+STEP]           time single writes, open-loop, beside the step "index" or a closed-loop flood of one kind of search
+//	writes+build            time them during the first -duration of the build of a third secondary index, and remove that
 package main
 
 import (
@@ -47,7 +48,10 @@ var (
 	client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
 )
 
-const retryInterval = 20 * time.Millisecond
+const (
+	retryInterval = 20 * time.Millisecond
+	indexedFields = `"order_reference","depot,time"`
+)
 
 func sendRequest(method, path string, body []byte) (status int, response gjson.Result) {
 	targets := strings.Split(*urls, ",")
@@ -207,6 +211,15 @@ func timeWrites(otherStep string) {
 	others.Wait()
 }
 
+func timeWritesDuringBuild() {
+	requireSuccess("PUT", "/scans/_settings", []byte(`{"index.indexed_fields":[`+indexedFields+`,"event,time"]}`))
+	timeWrites("build")
+	if status, response := sendRequest("POST", "/scans/_count", []byte(`{"query":{"term":{"event":"none"}}}`)); status != http.StatusServiceUnavailable {
+		log.Fatalf("a count returned %d, expected 503 during the build; lower -duration: %.500s", status, response.Raw)
+	}
+	requireSuccess("PUT", "/scans/_settings", []byte(`{"index.indexed_fields":[`+indexedFields+`]}`))
+}
+
 func runStep(step string) {
 	switch name, otherStep, _ := strings.Cut(step, "+"); {
 	case name == "create":
@@ -216,7 +229,7 @@ func runStep(step string) {
 		}
 	case name == "index":
 		startTime := time.Now()
-		requireSuccess("PUT", "/scans/_settings", []byte(`{"index.indexed_fields":["order_reference","depot,time"]}`))
+		requireSuccess("PUT", "/scans/_settings", []byte(`{"index.indexed_fields":[`+indexedFields+`]}`))
 		for body := []byte(`{"query":{"term":{"order_reference":"none"}}}`); ; time.Sleep(200 * time.Millisecond) {
 			if status, _ := sendRequest("POST", "/scans/_count", body); status != http.StatusServiceUnavailable {
 				break
@@ -231,6 +244,8 @@ func runStep(step string) {
 		warmUp()
 	case name == "fill":
 		fillIndex()
+	case step == "writes+build":
+		timeWritesDuringBuild()
 	case name == "writes":
 		timeWrites(otherStep)
 	case searches[name] != nil:

@@ -14,6 +14,9 @@ import (
 	"github.com/tidwall/gjson"
 )
 
+// consumerTimeout is how long a primary keeps entries in memory after a consumer's last read, which is a cost of the replicator.
+const consumerTimeout = 5 * time.Second
+
 var (
 	outageCount      = flag.Int("outages", 3, "number of phases without the replicator in BenchmarkSourceCost")
 	profileDirectory = flag.String("profile-directory", "", "directory for a CPU profile of one of the source's nodes in each phase")
@@ -23,11 +26,11 @@ var (
 // of its neighbors. A cost that rises with the stored data therefore cancels out.
 func BenchmarkSourceCost(b *testing.B) {
 	s, _, _ := startLoadedSites(b)
-	time.Sleep(2 * *phaseDuration)
+	time.Sleep(*phaseDuration)
 	var costWith, costWithout float64
 	previousCost := s.measurePhase("with")
 	for range *outageCount {
-		costWithout += s.measureOutage()
+		costWithout += s.measureOutage(consumerTimeout)
 		nextCost := s.measurePhase("with")
 		costWith, previousCost = costWith+(previousCost+nextCost)/2, nextCost
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/time/rate"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
@@ -27,7 +28,8 @@ const (
 	sliceRoundTripTime = 80 * time.Millisecond
 	probeInterval      = 20 * time.Millisecond
 	// caughtUpLagMs ends a catch-up.
-	caughtUpLagMs = 1000
+	caughtUpLagMs    = 1000
+	progressInterval = 8 * time.Second
 )
 
 var (
@@ -170,6 +172,8 @@ func (s *sliceSites) measurePhase(name string) float64 {
 func (s *sliceSites) measureCatchUp(copiedEntryCount float64) {
 	startTime, sourceSeconds, standbySeconds := time.Now(), s.sumCPUSeconds(s.source.GetProcesses()...), s.sumCPUSeconds(s.standby.GetProcesses()...)
 	s.source.RequireNoError(s.replicator.Start())
+	progress := rate.Sometimes{Interval: progressInterval}
+	progress.Do(func() {})
 	for lagMs := int64(caughtUpLagMs); lagMs >= caughtUpLagMs; time.Sleep(100 * time.Millisecond) {
 		s.source.RequireNoError(s.replicator.TakeExitError())
 		if time.Since(startTime) > 6**phaseDuration {
@@ -178,10 +182,18 @@ func (s *sliceSites) measureCatchUp(copiedEntryCount float64) {
 		if response, err := s.targetClient.Send(s.b.Context(), http.MethodGet, "/_syncset/standby/scans?filter_path=lag_ms", nil); err == nil && response.CheckStatus() == nil {
 			lagMs = gjson.GetBytes(response.Body, "lag_ms").Int()
 		}
+		progress.Do(func() { s.printProgress(time.Since(startTime), copiedEntryCount) })
 	}
 	duration, entryCount := time.Since(startTime).Seconds(), s.countSourceEntries()-copiedEntryCount
 	fmt.Printf("catch-up: %.0f writes in %.1f s, %.0f/s; cores: source %.1f, standby %.1f\n", entryCount, duration, entryCount/duration,
 		(s.sumCPUSeconds(s.source.GetProcesses()...)-sourceSeconds)/duration, (s.sumCPUSeconds(s.standby.GetProcesses()...)-standbySeconds)/duration)
+}
+
+// printProgress tells a backlog that does not shrink from a lag that stays above caughtUpLagMs without one.
+func (s *sliceSites) printProgress(elapsed time.Duration, copiedEntryCount float64) {
+	status := gjson.ParseBytes(s.standby.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/standby/scans", ""))
+	fmt.Printf("  %.0f s: lag %d ms, %d shards in key order, %.0f writes at the source\n",
+		elapsed.Seconds(), status.Get("lag_ms").Int(), len(status.Get(`shards.#(state=="catching_up")#`).Array()), s.countSourceEntries()-copiedEntryCount)
 }
 
 func (s *sliceSites) measureFailover(generators []*devcluster.Process, promoteArguments []string) {
@@ -237,8 +249,8 @@ func startLoadedSites(b *testing.B) (s *sliceSites, generators []*devcluster.Pro
 	source.RequireIndex("scans", sliceShardCount, 2)
 	s.measureCatchUp(0)
 
-	for workload, rate := range map[string]float64{"--workload=peak --document-size=1500 --connections=2000": 36_000, "--workload=bulk --bulk-size=30 --document-size=1000 --connections=500": 800} {
-		arguments := fmt.Sprintf("bench --index=scans --duration=20m --skip-read-back --url=%s --rate=%.0f %s", joinURLs(source), rate**loadFraction, workload)
+	for workload, requestRate := range map[string]float64{"--workload=peak --document-size=1500 --connections=2000": 36_000, "--workload=bulk --bulk-size=30 --document-size=1000 --connections=500": 800} {
+		arguments := fmt.Sprintf("bench --index=scans --duration=20m --skip-read-back --url=%s --rate=%.0f %s", joinURLs(source), requestRate**loadFraction, workload)
 		generators = append(generators, s.newProcess("generator", append(strings.Fields(arguments), listLoginFlags("--", sourceLogin)...)...))
 	}
 	source.RequireNoError(devcluster.StartAll(generators...))
@@ -250,14 +262,15 @@ func BenchmarkCatchUp(b *testing.B) {
 	s, _, _ := startLoadedSites(b)
 	time.Sleep(2 * time.Second)
 	for range 2 {
-		s.measureOutage()
+		s.measureOutage(0)
 	}
 }
 
-// measureOutage kills the replicator for a phase, and lets it catch up. It returns the result of measurePhase.
-func (s *sliceSites) measureOutage() float64 {
+// measureOutage kills the replicator for delay and a phase, and lets it catch up. It returns the result of measurePhase.
+func (s *sliceSites) measureOutage(delay time.Duration) float64 {
 	copiedEntryCount := s.countSourceEntries()
 	s.replicator.Kill()
+	time.Sleep(delay)
 	cost := s.measurePhase("without")
 	s.measureCatchUp(copiedEntryCount)
 	return cost
@@ -269,7 +282,7 @@ func BenchmarkSlice(b *testing.B) {
 	time.Sleep(*phaseDuration)
 	var costWith, costWithout float64
 	for range 2 {
-		costWithout += s.measureOutage()
+		costWithout += s.measureOutage(0)
 		costWith += s.measurePhase("with")
 	}
 	fmt.Printf("the replicator adds %.1f%% to the source's CPU time per write\n", 100*(costWith/costWithout-1))
