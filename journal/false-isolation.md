@@ -56,3 +56,8 @@ The isolated nodes of the older tests now also report their silent peers, as a r
 
 **A fault of the checker.** The new reports changed the simulator's schedules, and seed 4,300,960 then failed P7. After `recover-cluster`, a restore had started again, and an unlisted copy of the first attempt applied its two deferred no-ops when the restore ended.
 The checker took that copy for the start of the new history. It now ignores such a copy, and 12,000 seeds from 4,300,000 pass. A first correction ignored every copy of an earlier attempt, which was wrong: a recovery can choose one.
+
+## On 24 machines
+
+The next run at full size had 23 promotions on a node that was not declared down, of 1,233. They came in one entry during the first minute, on other hosts and with many other changes, so the run does not isolate these two.
+One node was called isolated three times. It also missed its heartbeats and stalled its disk in those seconds; whether its paths had really failed is unknown.

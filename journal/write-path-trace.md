@@ -54,3 +54,8 @@ Only asynchronous log writes gain: a tenth of the median and a third of the p99.
 
 **Wrong guesses.** We expected the gain to come from the processor that a blocked writer holds. Giving it up at once was slower, because every batch then wakes another thread.
 We also expected the divided iterations to explain the loss from 0.42 to 0.45. Only one iteration in a hundred was divided, and that cost about 3% of the CPU time.
+
+## Result
+
+At `40ee86f3`, [the manual's runs](../docs/benchmarks.md#the-write-path) miss three targets: on six nodes the p50 is 0.43 times that of 0.4.0 and the p99 0.53 times, and twenty nodes use 2% more CPU time.
+Their p50 meets its target with 0.27. Applied to those runs, the gain of asynchronous log writes would give about 0.39 and 0.37; that is an estimate, not a run.
