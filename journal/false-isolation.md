@@ -59,5 +59,6 @@ The checker took that copy for the start of the new history. It now ignores such
 
 ## On 24 machines
 
-The next run at full size had 23 promotions on a node that was not declared down, of 1,233. They came in one entry during the first minute, on other hosts and with many other changes, so the run does not isolate these two.
+The next run at full size had 1,233 promotions. An entry with 23 named only a node that was not declared down, and one with 120 named such a node beside one that was. Both were in the first minute.
+The run had other hosts and many other changes, so it does not isolate these two.
 One node was called isolated three times. It also missed its heartbeats and stalled its disk in those seconds; whether its paths had really failed is unknown.
