@@ -96,7 +96,7 @@ Nothing was lost, stale or wrong in 130 million operations and 83 million docume
 3. **A verdict that took 5 s** for a node that was short of CPU time.
 4. **Handoffs do not stop:** 1,000 to 4,000 in each phase.
 
-The leader logged only the 980 promotions of the lost rack during the load, against 5,389 without a failed node before.
+After the warm-up, the only promotions were the lost rack's 980. The calibration and the warm-up had 253 more, against 5,389 without a failed node in the run before.
 
 ## Three machines
 
