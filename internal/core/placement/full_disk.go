@@ -9,10 +9,13 @@ import (
 
 // planFullMemberRemoval takes a member on a full disk out of in_sync, so that its shard accepts writes again. A primary is handed off
 // first. The member becomes a recovering copy if a node can replace it, and otherwise leaves only with a batch of spaceRelease.
-// It reports whether it has planned a step.
+// Such a batch can also have a former member. It reports whether it has planned a step.
 func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool {
 	member := p.findFullMember(shard)
-	if member == nil || p.awaitsDiskReports() || !p.canSpareFullMember(shard, member) {
+	if member == nil {
+		return p.planRecoveringCopyRelease(plan, shard)
+	}
+	if p.awaitsDiskReports() || !p.canSpareFullMember(shard, member) {
 		return false
 	}
 	released, isReleased := p.nodes[member.NodeId].release.batch[member.Id]

@@ -8,7 +8,7 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// Members that no node can replace leave a full disk in batches, each of which frees the node's headroom. A repair must leave that
+// Copies that no node can replace leave a full disk in batches, each of which frees the node's headroom. A repair must leave that
 // headroom, so it cannot return them. See journal/bugs/rebuild-fills-the-rest-of-a-zone.md.
 
 const (
@@ -21,7 +21,7 @@ const (
 
 // spaceRelease is the state of a node with a full disk.
 type spaceRelease struct {
-	// batch holds the members that leave, until their space is free.
+	// batch holds the copies that leave, until their space is free.
 	batch map[protocol.CopyID]releasedCopy
 	// idleReportCount counts the reports since a batch became necessary and possible.
 	idleReportCount int
@@ -32,6 +32,8 @@ type releasedCopy struct {
 	size    int64
 	// isKept makes it a recovering copy, because its deletion would not help.
 	isKept bool
+	// isRecovering means that it has left in_sync already. Its node keeps it if it has diverged, so no later batch waits for its deletion.
+	isRecovering bool
 }
 
 // updateSpaceRelease follows each disk report of node.
@@ -69,15 +71,28 @@ func (p *Planner) hasUnlistedCopy(node *nodeEntry) bool {
 // isReleasePending reports whether the copy has yet to leave, or its node is about to delete it.
 func (p *Planner) isReleasePending(node *nodeEntry, id protocol.CopyID, released releasedCopy) bool {
 	shard := p.state.GetShard(released.shardID).OmitLogCopies()
-	if member := shard.FindMember(id); member != nil {
-		return p.mustLeaveWithoutReplacement(shard, member)
+	if listed := shard.FindCopy(id); listed != nil {
+		return released.isRecovering == (shard.FindMember(id) == nil) && p.mustLeaveWithoutReplacement(shard, listed)
 	}
-	return shard != nil && !released.isKept && node.disk.GetCopySizes()[id] > 0 && p.state.CountStartedCopies(shard) >= max(2, int(shard.MinInSyncCopies)) &&
+	return shard != nil && !released.isKept && !released.isRecovering && node.disk.GetCopySizes()[id] > 0 && p.state.CountStartedCopies(shard) >= max(2, int(shard.MinInSyncCopies)) &&
 		!slices.ContainsFunc(shard.Recovering, func(recovering *protocol.Copy) bool { return p.nodes[recovering.NodeId].condition.IsUp })
 }
 
-func (p *Planner) mustLeaveWithoutReplacement(shard *protocol.Shard, member *protocol.Copy) bool {
-	return p.canSpareFullMember(shard, member) && !p.canReplaceFullMember(shard)
+// planRecoveringCopyRelease unlists a recovering copy that belongs to its node's batch, and reports whether the shard has one.
+func (p *Planner) planRecoveringCopyRelease(plan *Plan, shard *protocol.Shard) bool {
+	for _, recovering := range shard.Recovering {
+		if p.nodes[recovering.NodeId].release.batch[recovering.Id].isRecovering && p.mustLeaveWithoutReplacement(shard, recovering) {
+			plan.Placements = append(plan.Placements, &protocol.Placement{
+				ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, DroppedCopyIds: []protocol.CopyID{recovering.Id},
+			})
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Planner) mustLeaveWithoutReplacement(shard *protocol.Shard, listed *protocol.Copy) bool {
+	return p.canSpareFullMember(shard, listed) && !p.canReplaceFullMember(shard)
 }
 
 // chooseReleasedCopies takes the largest copies first. So few shards lose one, and none of those copies fits into the surplus that the last one frees.
@@ -86,11 +101,20 @@ func (p *Planner) chooseReleasedCopies(node *nodeEntry) map[protocol.CopyID]rele
 	var totalSize int64
 	for id := range node.shards {
 		shard := p.state.GetShard(id).OmitLogCopies()
-		for _, member := range shard.GetInSync() {
-			if member.NodeId == node.record.Id && p.mustLeaveWithoutReplacement(shard, member) {
-				candidates[member.Id] = releasedCopy{shardID: id, size: node.disk.GetCopySizes()[member.Id]}
-				totalSize += candidates[member.Id].size
+		for listed := range shard.IterateCopies {
+			if listed.NodeId != node.record.Id || !p.mustLeaveWithoutReplacement(shard, listed) {
+				continue
 			}
+			released := releasedCopy{shardID: id, size: node.disk.GetCopySizes()[listed.Id], isRecovering: shard.FindMember(listed.Id) == nil}
+			// The node deletes no copy of a shard with a single member, and none from before an accepted data loss.
+			otherCount := len(shard.InSync) - 1
+			if released.isRecovering {
+				otherCount++
+			}
+			if released.isKept = released.size == 0 || otherCount < 2 || listed.Id <= shard.LastKeptCopyId; !released.isKept {
+				totalSize += released.size
+			}
+			candidates[listed.Id] = released
 		}
 	}
 	// A disk that lacks inodes has available bytes. Other files can take more than these copies would free.
@@ -105,10 +129,11 @@ func (p *Planner) chooseReleasedCopies(node *nodeEntry) map[protocol.CopyID]rele
 			break
 		}
 		released := candidates[id]
-		// The node deletes no copy of a shard with a single member.
-		released.isKept = isDeletionUseless || released.size == 0 || len(p.state.GetShard(released.shardID).InSync) <= 2
-		if batch[id] = released; !released.isKept {
+		if released.isKept = released.isKept || isDeletionUseless; !released.isKept {
 			missingSize -= released.size
+		}
+		if !released.isKept || !released.isRecovering {
+			batch[id] = released
 		}
 	}
 	return batch

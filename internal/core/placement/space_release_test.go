@@ -42,7 +42,7 @@ func (m *fillingModel) runSeconds(secondCount int) {
 			}
 		}
 		for id, stored := range m.storedCopies {
-			if m.state.GetShard(stored.shardID).FindCopy(id) == nil {
+			if shard := m.state.GetShard(stored.shardID); shard.FindCopy(id) == nil && !shard.IsCopyKept(id, stored.nodeID) {
 				stored.unlistedReportCount++
 			}
 			if stored.unlistedReportCount <= deletionDelay {
@@ -167,6 +167,44 @@ func TestUnlistedCopyThatStaysOnlyDelaysARelease(t *testing.T) {
 	m.storedCopies[1000] = &storedCopy{copyLocation: copyLocation{shardID: 1, nodeID: 1}, unlistedReportCount: -1000}
 	m.runSeconds(15)
 	m.requireShortShards(17, 18, 19, 20)
+}
+
+// After an accepted data loss in shard 20, a node would not delete its unlisted copy.
+func TestReleaseDoesNotWaitForTheDeletionOfAKeptCopy(t *testing.T) {
+	m := newFillingModel(t, 20, 22_000, 100_000, 100_000)
+	m.setShardSizes(func(id protocol.ShardID) int64 { return testCopySize + int64(id) })
+	m.shardSizes[20] = 4 * testCopySize
+	m.state.GetShard(20).LastKeptCopyId = 1000
+	m.runSeconds(40)
+	m.requireShortShards(16, 17, 18, 19)
+}
+
+// The copies have left in_sync for other files, or while their node was down. The deletion of a few lets the others catch up.
+func TestFullNodeGivesUpItsLargestRecoveringCopies(t *testing.T) {
+	m := newFillingModel(t, 20, 100_000, 100_000, 100_000)
+	m.setShardSizes(func(id protocol.ShardID) int64 { return testCopySize + int64(id) })
+	m.capacities[1] = -1
+	m.runSeconds(20)
+	m.capacities[1] = 20_000
+	m.runSeconds(30)
+	if m.requireShortShards(18, 19, 20); m.moveCount != 0 {
+		t.Fatalf("moveCount=%d, expected that the other copies catch up", m.moveCount)
+	}
+}
+
+func TestFullNodeKeepsItsRecoveringCopiesWhileAnotherMemberIsDown(t *testing.T) {
+	m := newFillingModel(t, 20, 100_000, 100_000, 100_000)
+	m.setShardSizes(func(protocol.ShardID) int64 { return testCopySize })
+	m.capacities[1] = -1
+	m.runSeconds(20)
+	m.setLiveness(2, false)
+	m.capacities[1] = 19_000
+	m.runSeconds(30)
+	for shard := range m.state.IterateShards {
+		if shard.FindIntactCopy(1) == nil {
+			t.Errorf("shard={%v}, expected a copy on node 1", shard)
+		}
+	}
 }
 
 func TestCopiesStayOnAFullDiskIfTheirDeletionWouldNotFreeIt(t *testing.T) {
