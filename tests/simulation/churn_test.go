@@ -21,7 +21,7 @@ func TestTwoSlowCopiesOfAShardDoNotReplaceEachOther(t *testing.T) {
 				s.stallDisk(second, 0, 300*time.Millisecond)
 				s.measureLongestWait(1500 * time.Millisecond)
 				s.requireSlowNodes("a", "b")
-				s.requireStableMembers(2 * time.Second)
+				s.requireStableMembers(2*time.Second, fastWriteLatency)
 				if s.eventCounts["slow member substituted"] == 0 {
 					t.Error("no member was substituted")
 				}
@@ -32,16 +32,23 @@ func TestTwoSlowCopiesOfAShardDoNotReplaceEachOther(t *testing.T) {
 	}
 }
 
-func (s *slowNodeTest) requireStableMembers(duration time.Duration) {
+func (s *slowNodeTest) requireStableMembers(duration, maxWait time.Duration) {
 	s.t.Helper()
 	previous := s.checker.state
-	longestWait := s.measureLongestWait(duration)
+	s.requireLongestWait(duration, maxWait)
 	for shard := range s.checker.state.IterateShards {
 		if changeCount := shard.ConfigVersion - previous.GetShard(shard.Id).ConfigVersion; changeCount > 0 {
 			s.t.Fatalf("changeCount=%d within %s, expected 0: {%v}", changeCount, duration, shard)
 		}
 	}
-	if longestWait > fastWriteLatency {
-		s.t.Fatalf("longestWait=%s, expected at most %s", longestWait, fastWriteLatency)
-	}
+}
+
+// Node c is alone in its rack. A rebuild in another rack would be dropped again, once the copy on c has restored the third rack.
+func TestSlowCopyThatIsAloneInItsRackIsNotRebuiltRepeatedly(t *testing.T) {
+	runSlowNodeTest(t, func(o *options) { o.nodeCount, o.replicaCount, o.leader.RebuildDelay = 5, 3, 2*time.Second }, func(s *slowNodeTest) {
+		s.nodes[2].syncDelay = slowTestDelay
+		s.measureLongestWait(6 * time.Second)
+		s.requireSlowNodes("c")
+		s.requireStableMembers(3*time.Second, time.Second)
+	})
 }

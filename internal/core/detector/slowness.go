@@ -253,7 +253,7 @@ func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 	for _, id := range d.planner.ListShardsOnNode(monitor.Record.Id) {
 		shard := d.state.GetShard(id)
 		// No shard lacks a copy for long to save time.
-		if !d.CanSpareCopy(shard, monitor.Record.Id) || isOverdue && (!h.needsRebuild || !d.planner.CanReplaceSlowCopy(shard)) {
+		if !d.CanSpareCopy(shard, monitor.Record.Id) || isOverdue && (!h.needsRebuild || !d.planner.CanReplaceSlowCopy(shard, monitor.Record.Id)) {
 			verdict.RetainedShardIds = append(verdict.RetainedShardIds, id)
 		}
 		h.isUnneeded = h.isUnneeded && d.state.IsCopyExcluded(shard, monitor.Record.Id) &&

@@ -269,11 +269,6 @@ func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
 	return (p.CanAddCopy(shard) || p.hasFullNodeInFreeRack(shard)) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
 }
 
-// CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could.
-func (p *Planner) CanReplaceSlowCopy(shard *protocol.Shard) bool {
-	return p.HasReceiver(shard.Id) || p.findEventualTarget(shard, p.getCopySize(shard)) != nil
-}
-
 // chooseSurplusMember returns the member that a shard above its target loses first.
 func (p *Planner) chooseSurplusMember(shard *protocol.Shard) *protocol.Copy {
 	entry := p.shards[shard.Id]

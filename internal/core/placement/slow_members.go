@@ -93,6 +93,21 @@ func (p *Planner) drainAwaitsBaseCopy(id protocol.ShardID) bool {
 	})
 }
 
+// CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could, and the shard then has as
+// many racks without its copy on slowID. Repair would otherwise keep that copy for its rack, and drop the replacement again.
+func (p *Planner) CanReplaceSlowCopy(shard *protocol.Shard, slowID protocol.NodeID) bool {
+	entry, slow := p.shards[shard.Id], p.nodes[slowID]
+	keepsRackCount := func(replacement *nodeEntry) bool {
+		others := slices.DeleteFunc(slices.Clone(entry.holders), func(node *nodeEntry) bool { return node == slow || node == replacement })
+		return replacement.record.Rack == slow.record.Rack || containsRack(others, slow.record.Rack) || !containsRack(others, replacement.record.Rack)
+	}
+	if p.HasReceiver(shard.Id) {
+		return slices.ContainsFunc(entry.receivers, keepsRackCount)
+	}
+	target := p.findEventualTarget(shard, p.getCopySize(shard))
+	return target != nil && keepsRackCount(target)
+}
+
 // HasReceiver reports whether a node that is not slow is receiving a complete copy of the shard.
 func (p *Planner) HasReceiver(id protocol.ShardID) bool {
 	return len(p.shards[id].receivers) > 0
