@@ -114,7 +114,8 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 	})
 	isRelieved := !hasPrimaries || h.shedding.level == placement.MaxShedLevel
 	isLong := time.Duration(evidence.ReplicationLatencyUs)*time.Microsecond > longDelayFactor*d.latencies.limit
-	if !isConclusive || !isRelieved && d.mayLackCapacity(monitor) || !d.admitSlowNode(monitor, isLong && isRelieved) {
+	// Shedding takes up to 4 s, during which the queue behind a long delay would grow to seconds.
+	if !isConclusive || !isLong && !isRelieved && d.mayLackCapacity(monitor) || !d.admitSlowNode(monitor, isLong) {
 		if !isRelieved && d.now >= h.shedding.increaseTime+minIncreaseInterval {
 			h.shedding.increaseLevel(d.now, shedIncrement)
 		}
