@@ -45,6 +45,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Failure detection from evidence](evidence-based-detection.md)
 - [Slow machines](slow-machines.md)
 - [A stable reaction to slow nodes](stable-slow-node-handling.md)
+- [Churn in the control plane](control-plane-churn.md)
 - [Promotions without a node that is down](false-isolation.md)
 - [A cheap leader change](leader-change.md), and [its early election with six controllers](early-election-with-six-controllers.md)
 - [Flapping nodes](flapping-nodes.md)

@@ -13,7 +13,8 @@ const (
 	// The time between two decrements doubles with each increase. It starts again after stepIntervalWindow without one.
 	baseStepInterval, maxStepInterval = time.Second, 30 * time.Second
 	stepIntervalWindow                = 10 * time.Minute
-	// fastStepInterval applies to a node that is about as fast as the others.
+	// fastStepInterval applies to a node that is about as fast as the others, once it has kept up for one whole step interval.
+	// A node with bursts of lateness is fast between them.
 	fastStepInterval = 3 * time.Second
 	// settlingPeriod covers the handoffs, and the report that began before them.
 	settlingPeriod = 2 * linkmonitor.LatencyReportInterval
@@ -29,6 +30,8 @@ type sheddingController struct {
 	stepInterval time.Duration
 	// stepStartTime is when the level last changed, or the node last failed to keep up.
 	increaseTime, stepStartTime time.Duration
+	// lateTime is when the level last rose, or the node last failed to keep up.
+	lateTime time.Duration
 	// isReturning is set from a decrement until the level is zero.
 	isReturning bool
 }
@@ -39,7 +42,7 @@ func (c *sheddingController) increaseLevel(now time.Duration, increment uint8) {
 	}
 	c.level = min(c.level+increment, placement.MaxShedLevel)
 	c.stepInterval = min(max(2*c.stepInterval, baseStepInterval), maxStepInterval)
-	c.increaseTime, c.stepStartTime = now, now
+	c.increaseTime, c.stepStartTime, c.lateTime = now, now, now
 }
 
 func (c *sheddingController) lowerLevel(now time.Duration, decrement uint8) {
@@ -65,8 +68,8 @@ func (d *Detector) reviewShedding(monitor *NodeMonitor) {
 	switch elapsed := d.now - c.stepStartTime; {
 	case c.level == 0:
 	case d.findLateLinks(monitor, keepUpRule).satisfiesRule(keepUpRule):
-		c.stepStartTime = d.now
-	case elapsed >= c.stepInterval, elapsed >= fastStepInterval && !d.findLateLinks(monitor, busyRule).satisfiesRule(busyRule):
+		c.stepStartTime, c.lateTime = d.now, d.now
+	case elapsed >= c.stepInterval, elapsed >= fastStepInterval && d.now-c.lateTime >= c.stepInterval && !d.findLateLinks(monitor, busyRule).satisfiesRule(busyRule):
 		c.lowerLevel(d.now, 1)
 	}
 }

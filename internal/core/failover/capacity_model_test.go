@@ -20,11 +20,19 @@ const (
 	followerCores, primaryCores = 1.5, 1.0
 	// A node's link is saturated at linkCapacity times that share.
 	linkCapacity = 2.1
+	// A node with bursts of steal has one of 1 to 4 s after meanBurstGap on average.
+	meanBurstGap = 10 * time.Second
+	returnWindow = 20 * time.Second
 )
 
 // modelMachine delays all replication of its node by a queueing time, which grows with its load and its steal.
 type modelMachine struct {
 	meanSteal, steal float64
+	// burstSteal is added to steal until burstEndTime.
+	burstSteal   float64
+	burstEndTime time.Duration
+	// extraDelay is in seconds, and does not depend on the load.
+	extraDelay float64
 	// backlog and delay are in seconds.
 	backlog, delay float64
 }
@@ -34,11 +42,15 @@ type capacityModel struct {
 	*harness
 	random   *rand.Rand
 	machines map[protocol.NodeID]*modelMachine
+	// departureTimes holds when each copy last handed off its primary.
+	departureTimes map[protocol.CopyID]time.Duration
 }
 
 // modelResult covers one phase.
 type modelResult struct {
 	verdictCount, handoffCount, removalCount, newCopyCount, maxPrimaryCount int
+	// returnCount counts the handoffs to a copy that was the primary within returnWindow.
+	returnCount int
 	// meanLatency is that of a write, which waits for the primary and the slowest other member.
 	meanLatency, maxBacklog time.Duration
 }
@@ -48,6 +60,7 @@ func newCapacityModel(t *testing.T, seed uint64, meanSteals ...float64) *capacit
 	m := &capacityModel{
 		harness: newHarness(t, failover.GetDefaultOptions(), modelNodeCount, 3, modelShardCount),
 		random:  rand.New(rand.NewPCG(seed, 0)), machines: map[protocol.NodeID]*modelMachine{},
+		departureTimes: map[protocol.CopyID]time.Duration{},
 	}
 	order := m.random.Perm(modelNodeCount)
 	for index, nodeIndex := range order {
@@ -66,9 +79,15 @@ func (m *capacityModel) updateMachines(primaryCounts map[protocol.NodeID]int) {
 		machine, share := m.machines[node.id], float64(primaryCounts[node.id]*modelNodeCount)/modelShardCount
 		// The steal drifts by about half a core, with a time constant of 20 s.
 		machine.steal = min(max(0, machine.steal+(machine.meanSteal-machine.steal)/100+0.07*m.random.NormFloat64()), 5.5)
-		utilization := max((followerCores+primaryCores*share)/(modelCoreCount-machine.steal), share/linkCapacity)
+		steal := machine.steal
+		if m.now < machine.burstEndTime {
+			steal += machine.burstSteal
+		} else if machine.burstSteal > 0 && m.random.Float64() < interval/meanBurstGap.Seconds() {
+			machine.burstEndTime = m.now + time.Second + time.Duration(m.random.Int64N(int64(3*time.Second)))
+		}
+		utilization := max((followerCores+primaryCores*share)/(modelCoreCount-steal), share/linkCapacity)
 		machine.backlog = max(0, machine.backlog+(utilization-1)*interval)
-		machine.delay = machine.backlog + 0.005*(1+machine.steal*machine.steal/4)/(1-min(utilization, 0.95))
+		machine.delay = machine.extraDelay + machine.backlog + 0.005*(1+steal*steal/4)/(1-min(utilization, 0.95))
 	}
 }
 
@@ -127,6 +146,12 @@ func (m *capacityModel) runPhase(duration time.Duration, sendsReports bool) (res
 		for shard := range m.state.IterateShards {
 			latencySum += m.getWriteLatency(shard)
 			result.addShardChange(previous.GetShard(shard.Id), shard)
+			if previousID := previous.GetShard(shard.Id).PrimaryCopyId; previousID != shard.PrimaryCopyId {
+				if departureTime, exists := m.departureTimes[shard.PrimaryCopyId]; exists && m.now-departureTime < returnWindow {
+					result.returnCount++
+				}
+				m.departureTimes[previousID] = m.now
+			}
 		}
 	}
 	result.meanLatency = time.Duration(latencySum / float64(stepCount*modelShardCount) * float64(time.Second))
@@ -197,5 +222,45 @@ func TestPrimariesReturnSoonAfterTheCapacity(t *testing.T) {
 		if primaryCount := m.countPrimaries(node.id); primaryCount < modelShardCount/modelNodeCount-2 {
 			t.Errorf("node %d has %d primaries 75 s after the steal has ended, expected about %d", node.id, primaryCount, modelShardCount/modelNodeCount)
 		}
+	}
+}
+
+func TestBurstsOfStealMoveFewPrimariesBackAndForth(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			m := newCapacityModel(t, seed)
+			for _, index := range m.random.Perm(modelNodeCount)[:8] {
+				m.machines[m.nodeList[index].id].burstSteal = 3.5
+			}
+			steady, outage := m.runOutage(true)
+			t.Logf("\nsteady %+v\noutage %+v", steady, outage)
+			if steady.returnCount > modelShardCount/2 || outage.returnCount > modelShardCount/8 {
+				t.Errorf("returnCount=%d with all nodes and %d in the outage, expected at most %d and %d",
+					steady.returnCount, outage.returnCount, modelShardCount/2, modelShardCount/8)
+			}
+		})
+	}
+}
+
+func TestLongDelayIsNamedAtOnceBesideOtherSlowNodes(t *testing.T) {
+	t.Parallel()
+	m := newCapacityModel(t, 0, make([]float64, modelNodeCount)...)
+	m.runPhase(5*time.Second, true)
+	// Three verdicts in several racks reach the limit for moderate delays.
+	for _, rack := range []string{"rack0", "rack1", "rack2"} {
+		m.machines[m.listRack(rack)[0].id].extraDelay = 0.08
+	}
+	if result := m.runPhase(10*time.Second, true); result.verdictCount != 3 {
+		t.Fatalf("verdictCount=%d, expected 3", result.verdictCount)
+	}
+	late, startTime := m.listRack("rack1")[3], m.now
+	m.machines[late.id].extraDelay = 0.3
+	for !m.state.Nodes[late.id].GetSlowness().GetExcludesCopies() && m.now-startTime < 10*time.Second {
+		m.runPhase(linkmonitor.LatencyReportInterval, true)
+	}
+	if elapsed := m.now - startTime; elapsed > 3*linkmonitor.LatencyReportInterval {
+		t.Errorf("the copies were excluded after %s, expected within three reports", elapsed)
 	}
 }

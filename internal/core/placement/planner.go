@@ -80,7 +80,9 @@ type Planner struct {
 	trafficLimits trafficLimits
 	// maxPrimaryFraction is the primary limit as a fraction of all primaries.
 	maxPrimaryFraction float64
-	hasSheddingNode    bool
+	// toleratedPrimaryFraction is the share of the primaries by which the nodes may differ while one sheds.
+	toleratedPrimaryFraction float64
+	hasSheddingNode          bool
 	// expectsDiskReports bounds the wait of awaitsDiskReports.
 	expectsDiskReports bool
 	// hasInheritedShards means that an earlier leader has placed some shards.

@@ -16,8 +16,9 @@ const (
 	// The primary limit is a node's share while a third of the nodes are down, for which a cluster is sized. If that many are down,
 	// it is minLimitFactor times the share of a node that is up.
 	designLimitFactor, minLimitFactor = 1.5, 1.15
-	// While any node sheds primaries, the counts may differ by 1/toleranceDivisor of the limit, so that a change of its level does not spread to all nodes.
-	toleranceDivisor = 12
+	// While any node sheds primaries, the counts may differ by this fraction of the margin between an even share and the limit, so that
+	// a change of its level does not spread to all nodes. That is a quarter of a share with all nodes up, and little beside a lost rack.
+	toleratedMarginFraction = 0.5
 )
 
 // updatePrimaryLimit follows a change of the nodes.
@@ -30,7 +31,9 @@ func (p *Planner) updatePrimaryLimit() {
 			nodeCount++
 		}
 	}
-	p.maxPrimaryFraction = max(designLimitFactor/float64(max(1, nodeCount)), minLimitFactor/float64(max(1, p.countAcceptingNodes())))
+	evenFraction := 1 / float64(max(1, p.countAcceptingNodes()))
+	p.maxPrimaryFraction = max(designLimitFactor/float64(max(1, nodeCount)), minLimitFactor*evenFraction)
+	p.toleratedPrimaryFraction = toleratedMarginFraction * (p.maxPrimaryFraction - evenFraction)
 }
 
 // getPrimaryLimit returns how many of shardCount primaries a node may lead in order to relieve another one.
@@ -68,7 +71,7 @@ func (p *Planner) needsRelief(entry *shardEntry) bool {
 func (p *Planner) improvesPrimaryBalance(entry *shardEntry, target *nodeEntry) bool {
 	after := p.getEffectiveCounts(entry.index, target, 1)
 	if p.hasSheddingNode && entry.primary.condition.ShedLevel < MaxShedLevel && !p.isAbovePrimaryLimit(entry.index, entry.primary, 0) {
-		after.inIndex += p.getPrimaryLimit(int(entry.index.sum.primaryCount)) / toleranceDivisor
+		after.inIndex += int32(p.toleratedPrimaryFraction * float64(entry.index.sum.primaryCount))
 	}
 	return improvesBalance(p.getEffectiveCounts(entry.index, entry.primary, 0), copyCounts{after.inIndex - 1, after.inTotal - 1})
 }

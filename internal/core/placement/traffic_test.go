@@ -164,3 +164,24 @@ func TestNewLeaderKeepsThePlacementByLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestNoisySkewedLoadStopsMovingPrimaries(t *testing.T) {
+	m, random := newTrafficModel(t, 12, 240), rand.New(rand.NewPCG(1, 0))
+	ranks := random.Perm(240)
+	runNoisyReports := func() {
+		for range 100 {
+			for index, rank := range ranks {
+				load, meanRate := m.shardLoads[protocol.ShardID(index+1)], 100+8000/float64(rank+1)
+				load.WriteRate, load.ReadRate = uint32(meanRate*(0.5+random.Float64())), uint32(meanRate*(0.5+random.Float64()))
+			}
+			m.runLoadReports(1)
+		}
+	}
+	runNoisyReports()
+	initialCount := m.handoffCount
+	runNoisyReports()
+	t.Logf("handoffCount=%d, and then %d more", initialCount, m.handoffCount-initialCount)
+	if laterCount := m.handoffCount - initialCount; initialCount == 0 || laterCount > len(ranks)/20 {
+		t.Errorf("handoffCount=%d, and then %d more, expected some, and then at most %d", initialCount, laterCount, len(ranks)/20)
+	}
+}
