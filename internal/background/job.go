@@ -103,9 +103,20 @@ func (j *Job) TakeLocalStep(size int) error {
 }
 
 func (j *Job) takeSharedTokens(size int) {
-	if j.limiter != nil && j.Priority != PriorityUrgent && (j.Guarantee == nil || !j.Guarantee.AllowN(time.Now(), size)) {
-		j.takeTokens(j.pacer.countBytes(time.Now(), size), size)
+	if j.limiter == nil || j.Priority == PriorityUrgent {
+		return
 	}
+	// A job that waited behind all others at the shared limit would leave its Guarantee unused meanwhile.
+	if now := time.Now(); j.Guarantee != nil && getDelaySeconds(j.Guarantee, now, size) <= getDelaySeconds(j.pacer.countBytes(now, 0), now, size) {
+		j.takeTokens(j.Guarantee, size)
+	} else {
+		j.takeTokens(j.pacer.countBytes(now, size), size)
+	}
+}
+
+// getDelaySeconds returns how long a reservation of size tokens at now would wait.
+func getDelaySeconds(limiter *rate.Limiter, now time.Time, size int) float64 {
+	return max(float64(size)-limiter.TokensAt(now), 0) / float64(limiter.Limit())
 }
 
 func (j *Job) takeTokens(limiter *rate.Limiter, size int) {

@@ -139,7 +139,7 @@ func (s *Service) handleService(service transport.Service, serve func(context.Co
 	})
 }
 
-// SendSnapshot copies the local copy source, as of the end of its wait for a transfer slot, into
+// SendSnapshot copies the local copy source, as of the end of its wait for a transfer slot on both nodes, into
 // the empty copy target on route.Node. It returns nil once the target has it durably.
 // onStart is called between that wait and the capture of source.
 // After an error the target is either empty or complete. An empty one keeps what has arrived for the next call.
@@ -198,7 +198,6 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		return context.Cause(ctx)
 	}
 	defer releaseSlot()
-	onStart()
 	_, request.size = s.options.Engine.GetCopyStats(source)
 	connection, err := s.dialRoute(ctx, route)
 	if err != nil {
@@ -219,6 +218,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		return err
 	}
 	go peer.sendHeartbeats()
+	onStart()
 	if request.isResumable {
 		endAttempt := s.holdTables(peer.ctx, source, request)
 		defer func() { endAttempt(err) }()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/background"
@@ -22,6 +23,7 @@ import (
 	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	"syncset/internal/testutil"
+	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
@@ -281,18 +283,23 @@ func TestTransferThatBecomesUrgentOvertakesRoutineOnes(t *testing.T) {
 	requireNoError(t, <-sender.startSending(ctx, receiver, urgentCopy))
 }
 
-func TestTransferStartsOnlyOnceItHasASlot(t *testing.T) {
-	sender, receiver, startCount := startNode(t, Options{MaxConcurrent: 1}), startNode(t, Options{}), 0
+func TestTransferStartsOnlyOnceItHasASlotOnBothNodes(t *testing.T) {
+	sender, receiver, startCount := startNode(t, Options{MaxConcurrent: 1}), startNode(t, Options{MaxConcurrent: 1}), 0
 	sendSnapshot := func(ctx context.Context) error {
 		return sender.SendSnapshot(ctx, Route{Node: getNodeID(receiver.endpoint)}, sourceCopy, 2, currentTerm, func() { startCount++ })
 	}
 	requireNoError(t, sender.outgoing.slots.Acquire(t.Context(), 1))
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if err := sendSnapshot(ctx); err == nil || startCount != 0 {
-		t.Fatalf("err=%v and startCount=%d without a slot, expected an error and 0", err, startCount)
+	requireNoError(t, receiver.incoming.slots.Acquire(t.Context(), 1))
+	for _, missingSlot := range []string{"outgoing", "incoming"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		err := sendSnapshot(ctx)
+		if cancel(); err == nil || startCount != 0 {
+			t.Fatalf("err=%v and startCount=%d without an %s slot, expected an error and 0", err, startCount, missingSlot)
+		} else if missingSlot == "outgoing" {
+			sender.outgoing.slots.Release(1)
+		}
 	}
-	sender.outgoing.slots.Release(1)
+	receiver.incoming.slots.Release(1)
 	if requireNoError(t, sendSnapshot(t.Context())); startCount != 1 {
 		t.Errorf("startCount=%d, expected 1", startCount)
 	}
@@ -312,20 +319,41 @@ func TestRunningTransferFollowsItsUrgency(t *testing.T) {
 	}
 }
 
+// The other jobs take steps of a merge's size. A node runs up to three merges and eight uploads.
 func TestOnlyARepairKeepsHalfOfTheRateWhileWritesAreSlow(t *testing.T) {
-	for _, isRepair := range []bool{false, true} {
+	for _, test := range []struct {
+		isRepair      bool
+		otherJobCount int
+	}{{false, 0}, {true, 0}, {true, 3}, {true, 11}} {
 		synctest.Test(t, func(t *testing.T) {
 			const duration = 10 * time.Second
-			options := Options{BytesPerSecond: DefaultBytesPerSecond, IsRepair: func(protocol.CopyID) bool { return isRepair }}
-			service, peer, totalSize := &Service{options: options}, &stream{ctx: t.Context()}, 0
+			ctx, cancel := context.WithCancel(t.Context())
+			var otherJobs sync.WaitGroup
+			defer otherJobs.Wait()
+			defer cancel()
+			otherJobs.Go(func() {
+				for isRunning := true; isRunning; isRunning = timeutil.SleepFor(ctx, 100*time.Millisecond) {
+					background.ObserveWriteLatency(time.Second, time.Millisecond)
+				}
+			})
+			synctest.Wait()
+			for range test.otherJobCount {
+				otherJobs.Go(func() {
+					job := background.StartJob(ctx, background.PriorityNormal, rate.NewLimiter(DefaultBytesPerSecond, 1<<20))
+					defer job.Finish()
+					for job.TakeStep(256<<10) == nil {
+					}
+				})
+			}
+			options := Options{BytesPerSecond: DefaultBytesPerSecond, IsRepair: func(protocol.CopyID) bool { return test.isRepair }}
+			service, peer, totalSize := &Service{options: options}, &stream{ctx: ctx}, 0
 			service.startJob(peer, offer{}, newDirectionLimits(&options))
 			defer peer.job.Finish()
 			for startTime := time.Now(); time.Since(startTime) < duration; totalSize += maxChunkSize {
-				background.ObserveWriteLatency(time.Second, time.Millisecond)
 				requireNoError(t, peer.takeStep(maxChunkSize))
 			}
-			if share := float64(totalSize) / duration.Seconds() / DefaultBytesPerSecond; isRepair && (share < 0.5 || share > 0.7) || !isRepair && share > 0.2 {
-				t.Errorf("isRepair=%t gave share=%.2f of BytesPerSecond, expected 0.5 to 0.7 for a repair and at most 0.2 for a move", isRepair, share)
+			if share := float64(totalSize) / duration.Seconds() / DefaultBytesPerSecond; test.isRepair && (share < 0.5 || share > 0.7) || !test.isRepair && share > 0.2 {
+				t.Errorf("%+v gave share=%.2f of BytesPerSecond, expected 0.5 to 0.7 for a repair and at most 0.2 for a move", test, share)
 			}
 		})
 	}
