@@ -43,16 +43,37 @@ func TestFastReadsDoNotHideTheBaseLatencyOfWrites(t *testing.T) {
 	}
 }
 
-// An eighth of the shards answer after 2.3 s, while a backlog keeps the limit on.
-func TestSlowNodeDoesNotLowerTheThroughputOfOtherShards(t *testing.T) {
+// An eighth of the shards answer writes late and reads at once, while a backlog keeps the limit on. By Little's law,
+// the 9,000 connections of the other shards have a mean latency of 90 ms.
+func TestSlowNodeDelaysNoOtherShard(t *testing.T) {
 	t.Parallel()
-	slow := newSingles(ClassWrite, 1500, 0)
-	slow.firstShard, slow.shardCount, slow.delay = 375, 50, 2300*step
-	m := newClusterModel(newSingles(ClassWrite, 0, 3000), slow)
-	m.runPhase(5 * time.Second)
+	for _, delay := range []time.Duration{400 * step, 2300 * step} {
+		slow, reads := newSingles(ClassWrite, 1500, 0), newSingles(ClassRead, 300, 0)
+		slow.firstShard, slow.shardCount, slow.delay = 375, 50, delay
+		reads.firstShard, reads.shardCount, reads.delay = 375, 50, step
+		m := newClusterModel(newSingles(ClassWrite, 0, 3000), slow, reads)
+		m.runPhase(5 * time.Second)
+		m.runPhase(10 * time.Second)
+		if healthy := m.getResult(0); healthy.refusedCount > 0 || healthy.operationCount < 10*clusterCapacity*995/1000 || healthy.p99 > 150*step {
+			t.Errorf("delay=%s: healthy=%+v, expected no refusal, 99.5%% of the capacity and a p99 within 150ms", delay, healthy)
+		}
+		if result := m.getResult(1); result.refusedCount > 0 || result.p99 > delay+100*step {
+			t.Errorf("delay=%s: slow=%+v, expected no refusal and a p99 within 100ms of the delay", delay, result)
+		}
+	}
+}
+
+func TestSenderWithTwiceTheTargetLatencyStarvesNoOther(t *testing.T) {
+	t.Parallel()
+	m, options := newClusterModel(newDepotBatches(0, 300)), NewDefaultOptions()
+	options.TargetLatency *= 2
+	m.senders[0] = NewScheduler(options)
 	m.runPhase(10 * time.Second)
-	if healthy := m.getResult(0); healthy.refusedCount > 0 || healthy.operationCount < 10*clusterCapacity*95/100 {
-		t.Errorf("%+v, expected no refusal and 95%% of the capacity", healthy)
+	m.runPhase(10 * time.Second)
+	for _, group := range m.groups {
+		if group.completedOperationCount < 10*clusterCapacity/4 {
+			t.Errorf("sender %d has operationCount=%d, expected a quarter of the capacity", group.sender, group.completedOperationCount)
+		}
 	}
 }
 
@@ -68,8 +89,8 @@ func TestUnequalSendersShareTheCapacity(t *testing.T) {
 			m.runPhase(10 * time.Second)
 			singles, batches, light := m.getResult(0), m.getResult(1), m.getResult(2)
 			t.Logf("clockSkew=%s, delay=%s: singles=%+v, batches=%+v, light=%+v", clockSkew, delay, singles, batches, light)
-			if min(singles.operationCount, batches.operationCount) < clusterCapacity || singles.operationCount+batches.operationCount < 10*clusterCapacity*9/10 {
-				t.Errorf("clockSkew=%s, delay=%s: singles=%+v and batches=%+v, expected 10%% of the capacity each, and 90%% together", clockSkew, delay, singles, batches)
+			if min(singles.operationCount, batches.operationCount) < 10*clusterCapacity/4 || singles.operationCount+batches.operationCount < 10*clusterCapacity*98/100 {
+				t.Errorf("clockSkew=%s, delay=%s: singles=%+v and batches=%+v, expected 25%% of the capacity each, and 98%% together", clockSkew, delay, singles, batches)
 			}
 		}
 	}
