@@ -10,11 +10,14 @@ import (
 // and would start again. The successor does not rely on that, and the first manifest counts.
 
 // runningUpload is a value of Service.runningUploads.
-type runningUpload struct{ repositoryName string }
+type runningUpload struct {
+	repositoryName string
+	shardID        protocol.ShardID
+}
 
 // registerUpload keeps the copy's job from being canceled for a handoff until unregister is called.
 func (j snapshotJob) registerUpload(shardID protocol.ShardID, copyID protocol.CopyID) (unregister func()) {
-	key, upload := jobKey{name: j.snapshotID, copyID: copyID}, &runningUpload{j.definition.Name}
+	key, upload := jobKey{name: j.snapshotID, copyID: copyID}, &runningUpload{j.definition.Name, shardID}
 	j.runningUploads.Store(key, upload)
 	return func() {
 		j.runningUploads.CompareAndDelete(key, upload)
@@ -24,10 +27,11 @@ func (j snapshotJob) registerUpload(shardID protocol.ShardID, copyID protocol.Co
 	}
 }
 
-// isUploadRunning reports whether the job has a registered upload for a snapshot that state still lists.
+// isUploadRunning reports whether the job has a registered upload of a shard and a snapshot that state still lists.
 func (s *Service) isUploadRunning(state *cluster.State, key jobKey) bool {
-	upload, exists := s.runningUploads.Load(key)
-	return exists && state != nil && state.Repositories[upload.(*runningUpload).repositoryName].FindTask(key.name) != nil
+	value, _ := s.runningUploads.Load(key)
+	upload, exists := value.(*runningUpload)
+	return exists && state != nil && state.GetShard(upload.shardID) != nil && state.Repositories[upload.repositoryName].FindTask(key.name) != nil
 }
 
 func isPrimaryCopy(state *cluster.State, shardID protocol.ShardID, copyID protocol.CopyID) bool {

@@ -41,7 +41,11 @@ func (n *uploadingNode) changeState(change func(*protocol.StateDelta)) {
 }
 
 func TestRunningUploadOutlastsAHandoffButNotItsSnapshot(t *testing.T) {
-	for _, isTaskEnded := range []bool{false, true} {
+	for name, endUpload := range map[string]func(*protocol.StateDelta){
+		"no further change": nil,
+		"ended task":        func(records *protocol.StateDelta) { records.Repositories[0].Tasks = nil },
+		"deleted index":     func(records *protocol.StateDelta) { records.Indices, records.Shards = nil, nil },
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, snapshot := newExpiryFixture(t), &service.Backup{Name: "wednesday"}
 			e, _, err := engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine", MemoryBudget: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
@@ -75,11 +79,11 @@ func TestRunningUploadOutlastsAHandoffButNotItsSnapshot(t *testing.T) {
 			node.changeState(func(records *protocol.StateDelta) {
 				records.Shards[0].PrimaryTerm, records.Shards[0].PrimaryCopyId = 2, 2
 			})
-			if time.Sleep(time.Second); isTaskEnded {
-				node.changeState(func(records *protocol.StateDelta) { records.Repositories[0].Tasks = nil })
+			if time.Sleep(time.Second); endUpload != nil {
+				node.changeState(endUpload)
 			}
-			if time.Sleep(time.Minute); hasManifest() == isTaskEnded {
-				t.Errorf("hasManifest=%t with isTaskEnded=%t, expected the opposite", hasManifest(), isTaskEnded)
+			if time.Sleep(time.Minute); hasManifest() != (endUpload == nil) {
+				t.Errorf("%s: hasManifest=%t, expected the opposite", name, hasManifest())
 			}
 		})
 	}
