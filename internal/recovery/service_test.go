@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/time/rate"
 
 	"syncset/internal/background"
 	"syncset/internal/core/protocol"
