@@ -34,6 +34,18 @@ func (e *testEngine) requireIndexedIDs(t *testing.T, m *model, isBounded bool, e
 	}
 }
 
+func TestExpensiveDocumentFailsNoIndexedSearch(t *testing.T) {
+	for _, value := range []string{
+		"[" + formatArray(20_000, `"2026-01-07T14:15Unknown/Zone%d"`) + ",7]",
+		strings.Repeat("[", 98) + `"` + strings.Repeat("x", 8_000_000) + `",7` + strings.Repeat("]", 98),
+	} {
+		e, m, _ := openIndexedEngine(t, "depot,time")
+		e.Apply(1, m.appendWrite(protocol.NewKey("", "normal"), []byte(`{"depot":"a","time":5}`)))
+		e.Apply(1, m.appendWrite(protocol.NewKey("", "outlier"), []byte(`{"depot":"a","time":`+value+`}`)))
+		e.requireIndexedIDs(t, m, false, map[[2]string]string{{`{"term":{"depot":"a"}}`, `[{"time":"desc"}]`}: "outlier normal"})
+	}
+}
+
 func TestOversizedFieldsAreSearchedLikeOthers(t *testing.T) {
 	e, m, _ := openIndexedEngine(t, "depot,time", "time", "order")
 	longKeyword := strings.Repeat("a", fields.MaxKeywordSize+1)

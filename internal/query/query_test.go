@@ -103,6 +103,7 @@ func TestLimitsAreRefused(t *testing.T) {
 		{`{"aggs":{"a":{"terms":{"field":"count","size":65535}}}}`, manyValues, ""},
 		{`{"aggs":{"a":{"terms":{"field":"count","size":65536}}}}`, manyValues, "65535 buckets"},
 		{`{"aggs":{"a":{"date_histogram":{"field":"stop.time","fixed_interval":"1ms"}}}}`, `{"stop.time":[-9223372036854775808,9223372036854775807]}`, "65535 buckets"},
+		{`{"query":` + term + `}`, `{"count":[` + repeatText(protocol.MaxSourceSize/2-10, "1") + `]}`, ""},
 	} {
 		_, err := executeSearch(referenceMappings, test.body, []referenceDocument{{index: "x", routing: "P1", id: "1", source: test.source}}, 10)
 		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {

@@ -16,3 +16,5 @@ It also completes the changes that nothing waits for: automatic creations, and r
 `TestGatewayAcknowledgesNoAliasChangeBeforeEveryShardEnforcesIt` stops a node with a shard outside the grants.
 
 **Cost.** An alias change through a gateway waits for two more intervals of 50 ms.
+
+**A regression of the fix.** While other aliases of the index kept changing, a gateway acknowledged none. [A later test](../tests/searches-tails-and-fences.md) found and fixed that.

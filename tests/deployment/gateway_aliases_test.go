@@ -1,7 +1,10 @@
 package deployment
 
 import (
+	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"syncset/internal/core/protocol"
@@ -67,4 +70,27 @@ func TestGatewayAcknowledgesNoAliasChangeBeforeEveryShardEnforcesIt(t *testing.T
 	requireResponse("PUT /scans/_alias/scans-own?timeout=10s", `{"is_write_index":true}`, `"acknowledged":true`)
 	c.RequireNoError(node.Start())
 	requireResponse("POST /_aliases?timeout=15s", `{"actions":[{"remove":{"index":"scans","alias":"scans-*"}}]}`, `"acknowledged":true`)
+}
+
+// Each fence of the index then ends after its next change.
+func TestGatewayAcknowledgesAnAliasWhileOthersOfItsIndexKeepChanging(t *testing.T) {
+	c, dataDirectory := startClusterWithUsers(t, devcluster.Options{GatewayCount: 1}, "--grant", "admin:scans*")
+	putAlias := func(name, timeout string, isWriteIndex bool) string {
+		return sendAsUser(t, c.GetGateways()[0], dataDirectory, "scans-admin", "PUT /scans/_alias/"+name+"?timeout="+timeout, fmt.Sprintf(`{"is_write_index":%t}`, isWriteIndex))
+	}
+	putAlias("scans-own", "10s", false)
+	var isOver atomic.Bool
+	var changes sync.WaitGroup
+	for number := range 4 {
+		changes.Go(func() {
+			for isWriteIndex := true; !isOver.Load(); isWriteIndex = !isWriteIndex {
+				putAlias(fmt.Sprint("scans-other-", number), "60ms", isWriteIndex)
+			}
+		})
+	}
+	defer changes.Wait()
+	defer isOver.Store(true)
+	for number := 0; number < 10 && !t.Failed(); number++ {
+		assertContains(t, putAlias("scans-own", "8s", number%2 == 0), `"acknowledged":true`)
+	}
 }

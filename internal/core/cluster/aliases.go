@@ -229,16 +229,18 @@ func (e *editor) startAliasFences(scope AliasScope) {
 	}
 }
 
-// confirmAliasFences skips an index that has changed again. That change's request confirms both.
+// confirmAliasFences keeps the unfenced aliases of an index that has changed again, and records which changes are fenced.
 func (e *editor) confirmAliasFences(fences *protocol.AliasFences) *protocol.ChangeResult {
 	isListed := map[string]bool{}
 	for _, uuid := range fences.GetIndexUuids() {
 		isListed[uuid] = true
 	}
 	for _, index := range listRecords(e.Indices) {
-		if isListed[index.Uuid] && index.Deletion == nil && len(index.UnfencedAliases) > 0 && index.AliasVersion <= fences.StateVersion {
+		if isListed[index.Uuid] && index.Deletion == nil && len(index.UnfencedAliases) > 0 && index.FencedStateVersion < fences.StateVersion {
 			index = proto.CloneOf(index)
-			index.UnfencedAliases = nil
+			if index.FencedStateVersion = fences.StateVersion; index.AliasVersion <= fences.StateVersion {
+				index.UnfencedAliases, index.FencedStateVersion = nil, 0
+			}
 			e.indices.putRecord(index.Name, index)
 		}
 	}

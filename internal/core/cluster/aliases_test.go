@@ -46,6 +46,8 @@ func TestFenceOfAnEarlierAliasChangeDoesNotConfirmALaterOne(t *testing.T) {
 		next, _ := applyAliasRequest(state, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ConfirmAliasFences{ConfirmAliasFences: fences}})
 		if unfenced := next.ListUnfencedIndices(func(name string) bool { return name == "scans" }); len(unfenced) != expectedCount {
 			t.Errorf("after a fence of version %d, the unfenced indices are %v, expected %d", stateVersion, unfenced, expectedCount)
+		} else if expectedCount > 0 && unfenced[0].FencedStateVersion != stateVersion {
+			t.Errorf("FencedStateVersion=%d, expected %d", unfenced[0].FencedStateVersion, stateVersion)
 		}
 	}
 }

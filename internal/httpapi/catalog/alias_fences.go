@@ -44,14 +44,18 @@ func (c *IndexResolver) FenceAliases(patterns []string, deadline time.Time) bool
 	return isFenced
 }
 
-// waitForConfirmedFences reports whether each of indices lists no selected name as unfenced at some time before the deadline.
+// waitForConfirmedFences reports whether, at some time before the deadline, each of indices lists no selected name as
+// unfenced, or has a fence of its changes so far. Later changes can keep a name listed indefinitely.
 func (c *IndexResolver) waitForConfirmedFences(indices []*protocol.Index, isSelected func(name string) bool, deadline time.Time) bool {
 	_, areConfirmed := c.WaitForState(deadline, func(state *cluster.State) bool {
-		isUnfenced := map[string]bool{}
+		unfenced := map[string]*protocol.Index{}
 		for _, index := range state.ListUnfencedIndices(isSelected) {
-			isUnfenced[index.Uuid] = true
+			unfenced[index.Uuid] = index
 		}
-		indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return !isUnfenced[index.Uuid] })
+		indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool {
+			current := unfenced[index.Uuid]
+			return current == nil || current.Deletion == nil && current.FencedStateVersion >= index.AliasVersion
+		})
 		return len(indices) == 0
 	})
 	return areConfirmed
