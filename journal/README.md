@@ -179,6 +179,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A test of searches by fields](tests/queries.md)
 - [A test of secondary indexes](tests/secondary-indexes.md)
 - [A test of grants on searches](tests/search-grants.md)
+- [A test of searches in large documents, of a tail's users, and of alias fences](tests/searches-tails-and-fences.md)
 - [A test of the write path](tests/the-write-path.md)
 - [A test of the status, the upgrade and the engine's port](tests/status-and-upgrade.md)
 - [A test of placement and scheduling](tests/placement-and-scheduling.md)
