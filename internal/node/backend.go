@@ -10,6 +10,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 	"syncset/internal/timeutil"
@@ -125,6 +126,10 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 		if skipsResponsePermit {
 			return errorsByStatus[request.Status]
 		}
+	}
+	if request.IsHot && cap(flowcontrol.ResponseSlots) > 0 {
+		flowcontrol.ResponseSlots <- struct{}{}
+		return errorsByStatus[request.Status]
 	}
 	n.responses.acquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
 	return errorsByStatus[request.Status]

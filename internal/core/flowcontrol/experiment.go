@@ -48,3 +48,9 @@ func (v *majorityVote) endWindow() {
 	}
 	v.previous, v.lead, v.previousCount, v.total = v.candidate, 0, 0, 0
 }
+
+// ResponseSlots bounds the hot shard's responses in progress, unless its capacity is zero.
+var ResponseSlots = make(chan struct{}, GetExperimentValue("X_SLOTS"))
+
+// HasDominantShard reports whether one shard has most requests.
+func (b *Batcher) HasDominantShard() bool { return b.vote.dominant != 0 }
