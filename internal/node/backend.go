@@ -10,7 +10,6 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
-	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 	"syncset/internal/timeutil"
@@ -116,20 +115,9 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	request.SendDeadline = time.Duration(getUptime(startTime)) + timeout
 	n.inbox.postRequest(request)
 	<-request.Owner.(chan struct{})
-	wakeTime := time.Now()
 	request.Parts = nil
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
-	}
-	if request.IsQuiet {
-		defer recordStages(request, startTime, wakeTime)
-		if skipsResponsePermit {
-			return errorsByStatus[request.Status]
-		}
-	}
-	if request.IsHot && cap(flowcontrol.ResponseSlots) > 0 {
-		flowcontrol.ResponseSlots <- struct{}{}
-		return errorsByStatus[request.Status]
 	}
 	n.responses.acquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
 	return errorsByStatus[request.Status]

@@ -93,7 +93,6 @@ func (l *eventLoop) runIteration() time.Duration {
 	}
 	l.taken.reset()
 	l.observer.endIteration()
-	recordStage("iter", time.Since(now))
 	if defersRequests {
 		l.inbox.deferRequests()
 	}
@@ -125,9 +124,6 @@ func (l *eventLoop) isReplicationPeer(id protocol.NodeID) bool {
 func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
 	if request.Status == dataplane.StatusCompleted {
 		l.load.observeLatency(request.Latency)
-	}
-	if request.IsQuiet {
-		request.EndTime = time.Since(processStartTime)
 	}
 	request.Owner.(chan struct{}) <- struct{}{}
 }

@@ -39,7 +39,7 @@ type permitScheduler struct {
 func newPermitScheduler() (s *permitScheduler, err error) {
 	s = &permitScheduler{needsRound: make(chan struct{}, 1)}
 	s.requests = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
-	s.responses = permitQueue{permits: make(chan struct{}, roundSizeLimit), needsRound: s.needsRound}
+	s.responses = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
 	s.connections = permitQueue{permits: make(chan struct{}, maxRoundSize/requestsPerConnectionPermit), needsRound: s.needsRound}
 	s.pollerProbe, err = newPollerProbe()
 	return s, err
@@ -85,7 +85,7 @@ func (s *permitScheduler) runRounds(ctx context.Context) {
 func (s *permitScheduler) startRound(roundSize int) {
 	excessCount := max(0, int(s.responses.waiterCount.Load())-roundSize)
 	s.requests.issuePermits(max(roundSize-excessCount, roundSize/minRequestShareDivisor))
-	s.responses.issuePermits(min(roundSize, roundSizeLimit))
+	s.responses.issuePermits(roundSize)
 	s.connections.issuePermits(roundSize / requestsPerConnectionPermit)
 }
 

@@ -46,7 +46,6 @@ func (s *storage) observeSync(batch uint64) {
 	duration := s.iterationTime.Sub(s.syncs[0].startTime)
 	s.syncs = slices.DeleteFunc(s.syncs, func(pending pendingSync) bool { return pending.batch <= batch })
 	s.options.Recorder.ObserveFsync(duration)
-	recordStage("sync", duration)
 }
 
 func (s *storage) RunTasks(taskCount int, runTask func(index int)) {

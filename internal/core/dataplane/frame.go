@@ -187,10 +187,6 @@ func (p *Plane) handleMessages(from protocol.NodeID, frame *Frame) (hasReplies b
 		p.Copies.HandleAppendReply(&messages.AppendReplies[i])
 	}
 	for i := range messages.Attempts {
-		if p.batcher.CountShard(messages.Attempts[i].Shard) && p.batcher.HasBypass() && !protocol.IsGateway(from) {
-			p.quietAttempts = append(p.quietAttempts, heldAttempt{from, messages.Attempts[i]})
-			continue
-		}
 		p.heldAttempts = append(p.heldAttempts, heldAttempt{from, messages.Attempts[i]})
 	}
 	for i := range messages.AttemptReplies {

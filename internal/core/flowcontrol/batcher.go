@@ -32,7 +32,6 @@ type Batcher struct {
 	// startCount requests have started since rateTime.
 	rateTime   time.Duration
 	startCount int
-	vote       majorityVote
 }
 
 // SetTime begins an iteration at the monotonic time now.
@@ -47,7 +46,6 @@ func (b *Batcher) SetTime(now time.Duration) {
 			b.interval = 0
 		}
 		b.rateTime, b.startCount = now, 0
-		b.vote.endWindow()
 	}
 	b.now, b.isBatchDue = now, now >= b.batchTime
 }

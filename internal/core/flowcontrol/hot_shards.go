@@ -51,9 +51,6 @@ type hotLimiter struct {
 
 // checkLimit reports whether a credit has to wait, and records that.
 func (l *hotLimiter) checkLimit(hotCost, otherCost int) (isReached bool) {
-	if fixedHotLimit > 0 {
-		return hotCost >= fixedHotLimit*2048
-	}
 	if l.hasRequestBacklog {
 		return hotCost > hotCostFactor*otherCost
 	}

@@ -174,12 +174,6 @@ type connection struct {
 
 // handleConnectionState is fasthttp's ConnState hook.
 func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
-	if state == fasthttp.StateIdle {
-		select {
-		case <-flowcontrol.ResponseSlots:
-		default:
-		}
-	}
 	if c := conn.(*connection); state == fasthttp.StateIdle {
 		c.hasResponse, c.earlyInputWait, c.isAbandoned = false, 0, false
 		c.longTarget.endRequest()
