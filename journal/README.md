@@ -132,6 +132,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A lower limit must keep the throughput](limit-experiments.md)
 - [A limit from the base latency](base-latency.md)
 - [Where the goodput goes under overload](cost-of-overload.md)
+- [Where requests wait beside a hot shard](hot-shard-trace.md)
 - [One queue for new connections](connection-admission.md)
 - [Flow control: wait before refusing](flow-control.md)
 - [Overload, bulk pacing and false verdicts](overload.md)
