@@ -58,7 +58,7 @@ The second disk of a rack got its verdict only after 4.7 s, because its first st
 The old version probably escaped by rebuilding those nearly empty shards within a stall, which it cannot do with 13 GB.
 
 With 1,100 shards and 90 s of stalls, single runs of `28b1e27e` had a p99 of 21 ms with one disk, and of 84 ms with two in one rack. Their longest waits were 755 and 752 ms. The single node was rebuilt after the rebuild delay, and the two were not.
-With two, single writes still waited 0.6 s in seven later seconds. We have not found out why.
+With two, single writes still waited 0.6 s in seven later seconds. A later test traced such waits to [the renewal](bugs/log-copy-renewal-meets-stall.md).
 
 In 8,000 seeds that have the new faults, before the fix for idle shards, the simulator substituted 3,157 members, promoted 875 slow base copies, and added 625 back. Three mutations are caught: committing without the member before its removal, removing it before its log copy is verified, and keeping no base copy.
 
@@ -79,7 +79,7 @@ Filling the new log copy outside the required set would avoid that wait, but wou
 
 ## Limits
 
-- A shard whose two complete copies are both on slow disks still waits for one of them, because a log copy cannot lead.
+- A shard whose two complete copies are both on slow disks [still waits](bugs/both-complete-copies-stall.md) for one of them, because a log copy cannot lead.
 - Each verdict needs a first stall, which delays writes. So does the first stall after the probation.
 - A slow node that has since been given more primaries, and then becomes much slower, is substituted only once it stalls for the failure timeout.
 - A new leader starts the minute of each log copy again.

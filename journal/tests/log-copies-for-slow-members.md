@@ -20,7 +20,7 @@ The kernel had no `netem`, so a proxy delayed the connections between the nodes.
 - Two bugs stay open: [two stalling complete copies](../bugs/both-complete-copies-stall.md), and [stalls during a renewal](../bugs/log-copy-renewal-meets-stall.md).
 - The threshold for a member that is slow but does not stall grows with the network's latency. In the simulator, syncs of 100 ms got a log copy at round trips of 2 and 4 ms, but not at 10 ms. At 20 ms, syncs of 200 ms got none, and writes waited 430 ms.
   On real processes, a delay of 150 ms or syncs of 200 ms got no verdict while most nodes were short of CPU time, and writes waited 0.4 to 0.7 s. A build without that exemption substituted the delayed node.
-- If the other rack's only nodes have all failed or stalled, a log copy or a rebuild goes to the primary's rack. Once a shard has two complete members in one rack, each stall of the third leaves it there, even if that one's rack has other nodes. That follows when a failed primary returns beside its replacement. The guarantees now state that limit.
+- If the other rack's only nodes have all failed or stalled, a log copy or a rebuild goes to the primary's rack. Once a shard has two complete members in one rack, each stall of the third leaves it there, even if that one's rack has other nodes. That follows when a failed primary returns beside its replacement. The manual now states both limits.
 
 It did not cover power loss, large shards, partitions with the new evidence of isolation, or frequent elections, each of which restarts a log copy's minute.
 
