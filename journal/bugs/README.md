@@ -247,6 +247,8 @@ A disk or link failed only for some operations, so heartbeats still passed. See 
 - [A controller with a slow disk lost every election after a handover](slow-controller-cannot-take-over.md)
 - [One slow controller disk prevented every election](slow-controller-disk-prevents-election.md)
 - [While a rack is down, writes keep waiting for a slow disk](slow-disk-beside-lost-rack.md)
+- [A shard whose two complete copies stall waits at each stall (open)](both-complete-copies-stall.md)
+- [The renewal of log copies exposes writes to a stalling disk (open)](log-copy-renewal-meets-stall.md)
 - [Slow disks turn a controller's replacement into endless elections](slow-disks-block-controller-replacement.md)
 - [A leader with a slow disk stayed the leader, unreported](slow-leader-disk-delays-failover.md)
 - [A leader with a slow disk handed over to a controller that no node reached](slow-leader-hands-over-to-unreachable-controller.md)
