@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -147,17 +148,31 @@ func (r *Recorder) RunSnapshotSeries(faults FaultSource) (restoredCount int, err
 	err = faults.InjectFaults()
 	cancel()
 	requests.Wait()
-	step := keptSnapshotPeriod * max(1, len(callTimes)/keptSnapshotPeriod/checkedSnapshotCount)
-	faults.InjectFaults = func() error { return nil }
-	for number := 0; err == nil && number < len(callTimes); number += step {
+	if err != nil {
+		return 0, err
+	}
+	var completeNumbers []int
+	err = r.RetryUntilSettled(func(node int) error {
 		var response struct{ Snapshots []snapshotDescription }
-		err = r.RetryUntilSettled(func(node int) error {
-			return r.client.GetJSON(node, getPath(number)+"?ignore_unavailable=true", &response)
-		})
-		if err == nil && len(response.Snapshots) > 0 && response.Snapshots[0].State == "SUCCESS" {
-			err = r.restoreSnapshot(fmt.Sprint(prefix, number), callTimes[number], r.GetTime(), faults)
-			restoredCount++
+		if err := r.client.GetJSON(node, repositoryPath+"/"+prefix+"*", &response); err != nil {
+			return err
 		}
+		completeNumbers = nil
+		for _, snapshot := range response.Snapshots {
+			if snapshot.State == "IN_PROGRESS" {
+				return fmt.Errorf("snapshot %s has not ended", snapshot.Snapshot)
+			}
+			// The deletion of any other snapshot can still take effect.
+			if number, _ := strconv.Atoi(strings.TrimPrefix(snapshot.Snapshot, prefix)); snapshot.State == "SUCCESS" && number%keptSnapshotPeriod == 0 {
+				completeNumbers = append(completeNumbers, number)
+			}
+		}
+		return nil
+	})
+	faults.InjectFaults = func() error { return nil }
+	for i := 0; err == nil && i < len(completeNumbers); i += 1 + len(completeNumbers)/checkedSnapshotCount {
+		err = r.restoreSnapshot(fmt.Sprint(prefix, completeNumbers[i]), callTimes[completeNumbers[i]], r.GetTime(), faults)
+		restoredCount++
 	}
 	return restoredCount, err
 }
