@@ -95,3 +95,16 @@ func TestUnequalSendersShareTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+// An attempt takes zero, one or two round trips, as do local reads, local writes and forwarded writes. The server is nearly idle.
+func TestProbeDoesNotMistakeTheFastestAttemptsForTheBaseLatency(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 200 * step
+	m, random := newClusterModel(newSingles(ClassWrite, 4000, 0)), rand.New(rand.NewPCG(1, 2))
+	m.runPhase(time.Second)
+	m.getJitter = func() time.Duration { return []time.Duration{0, 1, 1, 1, 2, 2, 2, 2}[random.IntN(8)] * roundTrip }
+	m.runPhase(6 * time.Second)
+	if result := m.getResult(0); result.refusedCount > 0 || result.p99 > 6*roundTrip {
+		t.Errorf("%+v, expected no refusal and a p99 within %s", result, 6*roundTrip)
+	}
+}

@@ -27,6 +27,11 @@ type periodSamples struct {
 	sampleCount, fastCount        int
 }
 
+// getHeldLatency weights each sample by itself. It returns zero without samples.
+func (p *periodSamples) getHeldLatency() time.Duration {
+	return time.Duration(p.squaredLatencySum / max(p.latencySum, 1))
+}
+
 // observeCompletion counts a latency up to threshold as fast.
 func (m *latencyMeter) observeCompletion(credit *Credit, latency, threshold time.Duration) {
 	p, nanoseconds := &m.period, float64(max(latency, 1))
@@ -50,7 +55,7 @@ func (m *latencyMeter) endPeriod(now time.Duration, heldCost int) periodSamples 
 		p.sampleCount = 0
 	}
 	if p.sampleCount > 0 {
-		m.meanLatency, m.heldLatency, m.sampleTime = time.Duration(p.latencySum/float64(p.sampleCount)), time.Duration(p.squaredLatencySum/p.latencySum), now
+		m.meanLatency, m.heldLatency, m.sampleTime = time.Duration(p.latencySum/float64(p.sampleCount)), p.getHeldLatency(), now
 	}
 	return p
 }

@@ -15,6 +15,8 @@ const (
 	probesPerExpiry = 32
 	// probePeriod replaces updateInterval during a probe.
 	probePeriod = 20 * time.Millisecond
+	// The fastest period may have only the attempts of near shards, so it counts as at least minPeriodPercent of all periods' latency.
+	minPeriodPercent = 75
 	// A latency is clearly lower than another below lowerPercent of it.
 	lowerPercent = 65
 	// negligibleLatency replaces a base latency that is too low to raise the target. The cut may then have left some of the queue.
@@ -38,6 +40,8 @@ type probe struct {
 	// initialLimit and initialLatency precede the probe, and cutLatency its latest cut. lowestLatency is that of the fastest period since then.
 	initialLimit                              int
 	initialLatency, cutLatency, lowestLatency time.Duration
+	// cutSamples has the sums of those periods.
+	cutSamples periodSamples
 	// previousBaseLatency precedes the probe.
 	previousBaseLatency time.Duration
 	// needsConfirmation means that the base latency may include the queue of a process that had not joined the probe.
@@ -62,17 +66,25 @@ func (l *limiter) advanceProbe(now, sharedTime time.Duration, heldCost int, olde
 		l.endPeriod(now, heldCost)
 		l.initialLatency = cmp.Or(l.initialLatency, l.heldLatency)
 		l.cutLatency = cmp.Or(l.cutLatency, l.initialLatency)
-		l.phase, l.phaseTime, l.lowestLatency = probeMeasuring, now, l.cutLatency
+		l.phase, l.phaseTime, l.lowestLatency, l.cutSamples = probeMeasuring, now, l.cutLatency, periodSamples{}
 	case l.phase == probeMeasuring:
 		isLast := isPhaseComplete && now-l.phaseTime >= probePeriod && sharedTime/probeStep != l.sharedTime/probeStep
-		if now-l.periodTime >= probePeriod && l.endPeriod(now, heldCost).sampleCount > 0 {
-			l.lowestLatency = min(l.lowestLatency, l.heldLatency)
+		if now-l.periodTime >= probePeriod {
+			l.observeProbePeriod(l.endPeriod(now, heldCost))
 		}
 		if isLast {
 			l.judgeCut(now)
 		}
 	}
 	l.sharedTime = sharedTime
+}
+
+func (l *limiter) observeProbePeriod(period periodSamples) {
+	l.cutSamples.latencySum += period.latencySum
+	l.cutSamples.squaredLatencySum += period.squaredLatencySum
+	if period.sampleCount > 0 {
+		l.lowestLatency = min(l.lowestLatency, l.heldLatency)
+	}
 }
 
 func (l *limiter) startProbeIfDue(now, sharedTime time.Duration, heldCost int) {
@@ -105,6 +117,7 @@ func (l *limiter) cutLimit(now time.Duration) {
 // judgeCut ends the probe, unless the queue may have been too long for one cut to empty it. Another cut
 // can cost throughput, so it is left out if this one agrees with a confirmed base latency.
 func (l *limiter) judgeCut(now time.Duration) {
+	l.lowestLatency = max(l.lowestLatency, min(l.cutSamples.getHeldLatency()*minPeriodPercent/100, l.cutLatency))
 	if l.baseLatency = l.lowestLatency; !isClearlyLower(l.getMinTargetLatency(), baseLatencyFactor*l.baseLatency) {
 		l.baseLatency = negligibleLatency
 	}
