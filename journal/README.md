@@ -192,6 +192,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A test of the disk allocator and of placement by load](tests/disk-space-and-placement.md)
 - [A test of the standby site](tests/standby.md)
 - [A test of the stripes, the admission of connections and the pacing of jobs](tests/speed-work.md)
+- [A test of background work and flow control](tests/background-work-and-flow-control.md)
 - [A test of the handling of slow nodes](tests/slow-node-handling.md)
 - [A test of recovery, salvage and retention](tests/recovery.md)
 - [Independent check](independent-check.md)

@@ -33,7 +33,7 @@ That removes the ladder of targets, three thresholds of throughput, the series o
 The first 80 cases were used for tuning, and the interval of 12 base latencies was chosen on all of them. With 8 the worst p99 was 4.9 s.
 
 On real processes of a busy machine, 45,000 batched writes per second paused for 1.5 s, in two runs each. With `--max-queue-delay=8ms` the backlog drained in 3 and 3 s, against 6 and 4 s before.
-With the default it took 4 and 4 s, against 3 and 3 s. A real network or disk with a high latency was not tested.
+With the default it took 4 and 4 s, against 3 and 3 s. [A later test](tests/background-work-and-flow-control.md) used slow links and disks.
 Beside saturating batches, [single requests are faster, and the batches about a tenth slower](cost-of-overload.md#result): the low target no longer has to keep 90% of their throughput.
 
 ## What failed
@@ -42,7 +42,7 @@ Beside saturating batches, [single requests are faster, and the batches about a 
 |---|---|
 | A probe that starts as soon as one period has twice the target | Fine in the model. On real processes noise made one process probe alone. It took the others' queue for its base latency, and all targets rose to 100 to 270 ms. The p99 beside batches was 230 to 270 ms instead of 44 to 114. Such a probe now needs three periods, and a higher base latency needs two probes |
 | Three base latencies, and a quarter of the configured latency for all classes | The lower limit overflowed the queue at 4,196 connections. With four, a process with the low target follows those with the high one |
-| The mean latency of a whole round trip after the cut | It included the queues that other processes were still draining: 111 ms instead of 69. The fastest period of 20 ms counts |
+| The mean latency of a whole round trip after the cut | It included the queues that other processes were still draining: 111 ms instead of 69. The fastest period of 20 ms counts, [down to 75% of that mean](bugs/probe-delays-slow-requests.md) |
 | Cuts that end when a process has its result | The first to finish refilled the queue that the others were measuring. Cuts now end at multiples of 125 ms |
 | Growth by the ratio of target and latency | The samples lag, so the latency overshot to 480 ms at a target of 240. The measured throughput bounds it too |
 | A new limit from the probe's own throughput | The processes' shares varied by a factor of six. It is now scaled from the limit before the probe |

@@ -27,7 +27,7 @@ A primary sends each log byte to two replicas. A backup reads and writes each st
 
 | Option | Gain | Verdict |
 |---|---|---|
-| **Merge runs below 8 MiB sixteen at a time** | In a model of the planner, a partition of 800 MiB from flushes of 2 MiB is rewritten under 2 times instead of 2.5, before it closes | Chosen. The open partition has up to 26 runs, which lookups probe |
+| **Merge runs below 8 MiB sixteen at a time** | In a model of the planner, a partition of 800 MiB from flushes of 2 MiB is rewritten under 2 times instead of 2.5, before it closes | Chosen. The open partition has up to 26 runs, which lookups probe, [at a cost](tests/background-work-and-flow-control.md#the-cost-of-wider-merges) |
 | Sixteen in every tier | One more rewrite | Not built. A history spans five days of large runs, and would take about nine reads instead of five |
 | Compress the log, or replication | About 22% of 130 MB/s, by estimate. Four fifths of a scan are random base64, which only an entropy coder shrinks, and a record has about two entries | Not built. It adds microseconds to every write on every copy |
 | Zstandard for flushes | About 25% of 104 MB/s, by estimate | Not built. Each write's lookup would decompress such a chunk |

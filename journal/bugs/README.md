@@ -191,6 +191,7 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 A rule for one copy overlooked racks, other moves or a node's earlier failures.
 
 - [After a purged deletion, a rebuild sends the cleaned partitions again](cleaned-partitions-are-sent-again.md)
+- [A returning node reads every table that it keeps](returning-node-reads-all-tables.md)
 - [A restart during rebalancing put two copies in one rack](copies-share-rack.md)
 - [The copies of a node in a crash loop were never rebuilt](crash-loop-prevents-rebuild.md)
 - [A controller in a crash loop prevented every rebuild](elections-postpone-rebuild.md)
@@ -386,6 +387,7 @@ A limit or a retry reacted to a symptom that it also caused. See [the fair sched
 - [Timeouts of `_bulk` on an unavailable shard paced an overloaded node's new connections](bulk-timeouts-pace-connections.md)
 - [Reconnecting TLS clients keep a small cluster down after a pause](cluster-pause.md)
 - [One export through a gateway congested its link with repeated replies](gateway-read-retry-storm.md)
+- [A probe delays requests for seconds if their base latency is high](probe-delays-slow-requests.md)
 - [Clients with short timeouts lower the goodput of an overloaded cluster](short-timeouts-collapse-goodput.md)
 - [Replication that always took over 25 ms held background jobs at 16 MiB/s](slow-replication-throttles-jobs.md)
 
