@@ -169,12 +169,15 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 	}
 	var reasons []string
 	var remainingDelay time.Duration
+	isDelayed := r.detector.HasMinInSyncWithout(shard, nil)
 	for listed := range shard.IterateCopies {
 		if monitor := r.detector.GetNode(listed.NodeId); (!monitor.Status.IsHealthy || monitor.Status.IsSlow) && !r.state.IsCopyStarted(listed) {
 			reasons = append(reasons, monitor.Record.Name+" "+monitor.DescribeProblem())
 			if !monitor.Status.NeedsRebuild {
 				remainingDelay = max(remainingDelay, r.detector.GetRemainingRebuildDelay(monitor))
 			}
+			// Beside a working log copy, a copy that may catch up delays the rebuild too.
+			isDelayed = isDelayed || monitor.Status.MayCatchUp && r.detector.HasMinInSyncWithout(r.state.GetShard(shard.Id), nil)
 		}
 	}
 	switch racks := r.planner.ListAwaitedRacks(shard); {
@@ -185,7 +188,7 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 		reasons = append(reasons, "no suitable node has the disk space for a copy: free space or add a node")
 	case !r.planner.CanAddCopy(shard):
 		reasons = append(reasons, "no other live node in a suitable rack can take a copy: start or add a node, or lower number_of_replicas")
-	case remainingDelay > 0 && r.detector.HasMinInSyncWithout(shard, nil):
+	case remainingDelay > 0 && isDelayed:
 		reasons = append(reasons, fmt.Sprintf("a rebuild on another node starts in %s", remainingDelay.Round(time.Second)))
 	default:
 		reasons = append(reasons, "a new copy waits for earlier recoveries to finish")
