@@ -56,4 +56,4 @@ The same error applied to a replaced node, a new rack, and a disk that fills whi
 That is stricter where a drain ends or a disk is freed meanwhile. `TestDroppedRacksAreJudgedByTheLeadersView` has both directions, and `TestFixedBugsStayFixed` replays the seed.
 
 After the later changes to log copies, seeds 100,000 to 159,999 ran again. One failed, 154544, by an error in the simulator. After an index had been deleted, both of its members got old disks, because the limit
-of one old disk covers only the shards that exist. A cluster recovery then revived the index from those, and could not know that they lacked entries. The checks now stop for a deleted shard whose two or more reported copies are all behind.
+of one old disk covers only the shards that exist. A cluster recovery then revived the index from those, and could not know that they lacked entries. The checks now stop for a deleted shard whose reported copies are all behind, if two of them are on old disks.

@@ -28,7 +28,9 @@ The other members must still have space, so no copy leaves when all disks fill t
 
 **Wrong guess.** The two rules were expected to suffice across leaders. But a new leader took a copy of unknown size for a small one, and rebuilt it before the first disk reports. It now waits for the primary's report.
 
-**Limits.** A leader change within the few seconds of a batch can release a second one. A cluster that is over 90% full rebuilds no third copy, and `status` says so.
+**Later fixes.** [A test](../tests/recovery-and-full-disks.md) found a needless second batch, a batch that never ended, and a full node whose recovering copies never left.
+
+**Limits.** A cluster that is over 90% full rebuilds no third copy, and `status` says so.
 
 **Tests.** `TestRebuildThatFillsARackDoesNotStopWrites` has the sizes and the check of the former script, with a shorter rebuild delay. It and `TestGrowingDataTakesOnlySomeCopiesOffTheOnlyDiskOfARack` need root, and were refused for 20 s without the fix.
 `space_release_test.go` checks the exact copies in a model.
