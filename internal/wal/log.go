@@ -10,7 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -210,13 +210,21 @@ func (l *Log) bufferEntries(header recordHeader, entries []protocol.Entry) {
 
 // growPending doubles a full buffer up to fullBufferSize. Growth by append would copy a large batch four times. It requires l.mutex.
 func (l *Log) growPending(entries []protocol.Entry) {
-	size := 0
+	requiredSize := len(l.pending)
 	for i := range entries {
-		size += entries[i].GetSize()
+		requiredSize += entries[i].GetSize()
 	}
-	if length := len(l.pending); length+size > cap(l.pending) {
-		l.pending = slices.Grow(l.pending, size+max(0, min(length, fullBufferSize-length)))
+	if requiredSize <= cap(l.pending) || requiredSize > fullBufferSize {
+		return
 	}
+	// A power of two does not skip maxIdleBufferSize, above which the writer discards the buffer. slices.Grow would round it up.
+	capacity := 1 << bits.Len(uint(requiredSize-1))
+	if capacity == fullBufferSize {
+		capacity += maxRecordEntrySize // The last record ends beyond fullBufferSize.
+	}
+	grown := make([]byte, capacity)
+	copy(grown, l.pending)
+	l.pending = grown[:len(l.pending)]
 }
 
 // bufferRecord requires l.mutex.
