@@ -72,3 +72,19 @@ Every stall in both runs coincided with the disk writing 370 to 400 MB/s at 3 to
 Three healthy nodes need about 340 MB/s of that: 150 for the logs, and the rest for flushes and merges. **A catch-up has almost no bandwidth left on this machine**, and the paced jobs were probably at their minimum already.
 
 [Later runs](disk-bytes.md) counted the bytes by purpose, on disks that behaved differently.
+
+## Old and new code on one host
+
+The runs after [the wider merges](disk-bytes.md) had been worse than the one above, but on other hosts. So `b58cb7e1` and `5e859481` ran alternately on one idle machine, with `--copy-size 3MiB --baseline 30s --duration 20s`.
+That is a tenth of the slice's data. Every run passed its checks.
+
+| Single writes, ms | `b58cb7e1` | `5e859481` |
+|---|---|---|
+| p99, healthy | 33, 47, 151 | 31, 29, 105 |
+| p99, zone down, with its loss | 111, 156, 75 | 203, 86, 1,073 |
+| p99 after the return | 61, 122, 186 | 190, 93, 142 |
+| Longest wait | 325, 334, 309 | 391, 259, 1,298 |
+| Operations per CPU-second | 4,906, 5,424, 5,443 | 5,728, 5,358, 5,650 |
+| Green after, s | 19, 22, 22 | 24, 19, 21 |
+
+**The ranges overlap in every row, so this shows neither a gain nor a regression.** The healthy p99 of 379 ms did not repeat. In one run of the new code the zone's loss cost 1.2 s instead of 0.2 to 0.3 s, which is not explained.

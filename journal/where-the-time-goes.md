@@ -12,6 +12,8 @@ These were written before the runs.
    The cascade needed many nodes that share shards, and three machines did not show it.
 4. [Log copies now replace slow members](log-copies-for-slow-members.md), which nine processes with injected stalls confirmed at a small load. Do writes keep flowing with a rack down at the full load, where the stalls come from that load,
    and a log copy adds to another node's? Do the backup and the catch-up finish then? The limit of a quarter of the nodes, and batches that touch nearly every node, need all 24.
+5. That run had no stalling disk, and showed [three faults of the control plane](control-plane-churn.md) that have since been fixed against models. Are they gone on 24 machines, and does the catch-up finish?
+   And what do clients see at the full load if one disk is limited to a fifth of the bandwidth that it needs, for 30 s while the rack is down?
 
 ## The main job at full size
 
