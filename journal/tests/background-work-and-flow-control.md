@@ -20,6 +20,7 @@ It ran on four cores of a machine with a load average near 200, so its latencies
 - **A rebuild** finished in 12 s under a saturating load, with 20 ms added to every sync. That is one run with small copies.
 - **Graceful stops** under 3,000 saturating connections took 1.5 to 2.5 s, and no request failed. Before the change they took 1.4 to 1.5 s.
 - **Slow disks** gave no wrong answer. With 30 ms per write and sync, the new limit kept up and the old one did not. With 100 ms neither did, and the new one was worse in both pairs of runs, which preceded the fix of the probe.
+  After it, on a less busy machine, both kept up in one pair. The longest waits were 3.9 s with the new limit and 2.7 s with the old one.
 
 ## The cost of wider merges
 
