@@ -36,6 +36,9 @@ After a second `accept-data-loss`, `salvage` and `import` restored every write e
 **The 500 of [the earlier test](recovery.md) was not reproduced.** In 378 stalls of 0.5 to 3 s beside a log copy, 151 of them at `b58cb7e1`, each write with a timeout of 30 s succeeded within 0.1 s after the last process had resumed.
 Writes with a timeout of 1 s did get that 500 in those runs. That fits the documented cause, but does not prove it.
 
+**One later run is unexplained.** Of five more runs at `546c9d6e`, one reported a failure, and its log was deleted before it was read. Its duration matches a wait of 25 s for a log copy beside a member whose syncs took 0.9 s,
+after which the script stops without reading the keys. Three repetitions of that setup got the log copy within 1 s.
+
 ## Second reading
 
 | Changed test | Verdict |
