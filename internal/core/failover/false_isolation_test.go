@@ -102,3 +102,44 @@ func TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls(t *testing.T) 
 		h.runUntil(time.Minute, "the node leads again", func() bool { return h.countPrimaries(stalled.id) > 0 })
 	}
 }
+
+func TestRecoveringCopyIsIsolatedOnlyByLastingSilence(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 6, 1)
+	members := h.listMemberNodes()
+	primary, recovering := members[0], members[2]
+	recovering.blocksCatchUp = true
+	h.requestRemovalWithoutSilence(recovering)
+	for _, phase := range []struct {
+		name               string
+		message            *protocol.NodeMessage
+		duration           time.Duration
+		expectedCauseCount int
+	}{
+		{"attempts time out", &protocol.NodeMessage{UnresponsiveNodeIds: []uint64{recovering.id}}, 15 * time.Second, 0},
+		{"pings are unanswered briefly", buildSilenceReport(recovering), time.Second, 0},
+		{"pings stay unanswered", buildSilenceReport(recovering), 2 * time.Second, 1},
+	} {
+		for range phase.duration / (100 * time.Millisecond) {
+			h.leader.HandleNodeMessage(h.now, primary.id, phase.message)
+			h.runFor(100 * time.Millisecond)
+		}
+		if causes := h.leader.GetDetector().ListDegradationCauses(); len(causes) != phase.expectedCauseCount {
+			t.Fatalf("%s: causes=%v, expected %d", phase.name, causes, phase.expectedCauseCount)
+		}
+	}
+}
+
+func TestOneSilentReplicaDoesNotMakeItsPrimaryIsolated(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 1)
+	members := h.listMemberNodes()
+	h.blocksCatchUp = true
+	// The other replica has a slow disk, and answers pings.
+	h.leader.HandleNodeMessage(h.now, members[0].id, buildSilenceReport(members[1]))
+	h.requestRemovalWithoutSilence(members[1:]...)
+	for range 50 {
+		h.runFor(100 * time.Millisecond)
+		if causes := h.leader.GetDetector().ListDegradationCauses(); len(causes) > 0 {
+			t.Fatalf("causes=%v, expected no degraded node", causes)
+		}
+	}
+}
