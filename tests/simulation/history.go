@@ -24,6 +24,8 @@ type shardHistory struct {
 	purgedThrough uint64
 	// changeTimes has the recent changes of the primary or the members.
 	changeTimes []time.Duration
+	// timeoutTimes has those of changeTimes that an injected delay of at least FailureTimeout explains.
+	timeoutTimes []time.Duration
 	// awaitedPeriodIndex is the latest of checker.retentionPeriods for whose start an ActionAwaitState has completed.
 	awaitedPeriodIndex int
 	// acknowledgedSeqNo is the highest in a write's result, and acknowledgedTerm
