@@ -1,6 +1,6 @@
 # Churn in the control plane
 
-[The third run on 24 machines](where-the-time-goes.md) showed a livelock, a late verdict, and thousands of handoffs. The fixes were measured in the simulator and in the capacity model, and have not been run on those machines.
+[The third run on 24 machines](where-the-time-goes.md) showed a livelock, a late verdict, and thousands of handoffs. The fixes were measured in the simulator and in the capacity model. [A later run on those machines](where-the-time-goes.md#answers-to-question-5) showed no livelock, but its hosts were too slow to judge the rest.
 
 ## Two livelocks
 

@@ -100,6 +100,83 @@ Nothing was lost, stale or wrong in 130 million operations and 83 million docume
 
 After the warm-up, the only promotions were the lost rack's 980. The calibration and the warm-up had 253 more, against 5,389 without a failed node in the run before.
 
+## The same job on overloaded hosts
+
+One run of `2cd5c641`, with [the fixes of the control plane](control-plane-churn.md), on other virtual machines and with the same method. One disk was limited to 19 MiB/s from second 122 to 152.
+Nothing was lost, stale or wrong in 119 million operations and 78 million documents that were read back. **It collapsed:** 823,531 operations were abandoned, and 50,495 failed, nearly all by timeout.
+
+| Phase | Took | Limit | Half; 90%; last | A node's 8 cores: user; kernel; disk wait; stolen; idle | Its disk busy; link used | Why the last were last |
+|---|---|---|---|---|---|---|
+| Fill | 66 s | 20 s | Generators: 59; 66; 66 s | 18%; 19%; 3%; 17%; 40% | 37%; 23% | No tail |
+| Healthy: a single write | p50 29 ms, p99 13.5 s | 4.2 ms | | 21%; 22%; 4%; 18%; 34% | 44%; 20% | A slower machine: one generator and its gateway lost 4.7 cores. The other 15 had a p99 of 1.2 s, with three stalling disks and three nodes that lost 4 cores |
+| Healthy: a depot batch | p50 115 ms, p99 2.5 s | 4.2 ms | | As above | | The same, and 1.3 s without that generator |
+| Healthy: a read | p50 26 ms, p99 10.3 s | 4 ms | | As above | | The same, and 0.9 s without it |
+| The rack's loss | The verdict and promotions at 0.33 s, a leader at 0.44 s | 0.02 s after the silence is noticed | Generators' longest wait: 4.2; 4.7; 26 s | | | Slower machines: four of the 16 live nodes were slow or stalled already. The last was that generator, with its backlog |
+| Rack down: single writes; batches; reads | p50 7.6; 1.9; 0.9 s, p99 42; 15; 20 s | 4.2 ms | | Live nodes: 22%; 21%; 5%; 20%; 31% | 41%; 37% | Slower machines: up to eight of 16 nodes were slow at once. Only 323,000 writes/s completed |
+| Backup | Unfinished after 240 s. It sent 72 GB in all | 81 s | Nodes' last uploads: 278; 304; 319 s | As above | | Not examined. 2,285 promotions and 12,693 handoffs fell in the outage and the recovery |
+| Catch-up | 18 nodes had copies that were not in sync after 130 s | 19 s | No separate figures | 20%; 21%; 5%; 15%; 38% | 44%; 31% | Further slow nodes and stalled disks |
+| During it: all requests | p50 22 s, p99 60 s | 4.2 ms | | As above | | The generators' backlog. A write spent about 0.2 s in its gateway |
+
+### The hosts or the code
+
+| In the 290 s of load | Third run | This run |
+|---|---|---|
+| Seconds in which a node lost at least 4 cores; at least 5 | 52; 0 | 703; 319 |
+| Seconds in which a disk was at least 90% busy | 5 | 122 |
+| Mean writes of a live node's disk with the rack down | 94 MB/s | 90 MB/s |
+| Cores that a node's process used while healthy | 2.37 | 2.44 |
+| Data of snapshot transfers | 0.2 GB | 7.5 GB |
+
+One node lost 5.5 of its 8 cores throughout the outage and the recovery, and another lost 4.2. **The disks stalled at ordinary rates.** In the 5 s before each of 16 unplanned stalls, the disk wrote 26 to 134 MB/s.
+Of 871 seconds with at least 150 MB/s, only five were saturated. Log copies did raise two nodes' means to 120 MB/s, and both stalled later, so they may have contributed there.
+
+We replayed each run's stolen time per node and second in the capacity model, with three seeds and a test that is not committed. The table has its mean write latency with the rack down, in ms.
+
+| Code | Third run's hosts | This run's hosts |
+|---|---|---|
+| `2cd5c641` | 50, 48, 50 | 126, 130, 119 |
+| Without the immediate verdicts of `282feda8` | 50, 48, 50 | 126, 122, 125 |
+| Without the slower returns of `0bc472db` | 49, 49, 49 | 125, 123, 126 |
+| Without both | 49, 49, 49 | 119, 116, 126 |
+
+The hosts explain a factor of 2.5, and those two commits at most about 4%, which is within the seeds' spread. The model has no stalling disks and no gateways, and its replay does not test the substitution of log copies.
+So **nothing isolates** the relocation of log copies (`67540fb7`), the probes (`d841ec33`) or the later pinning of the log (`f920f643`). The logs and samples show nothing against them.
+
+### Answers to question 5
+
+- **The livelock did not recur.** There were 35,003 additions and 36,160 removals, but the median second after the rack's loss had 47 additions. They came in bursts of several hundred that ended by themselves.
+  The 78 starts and ends of slow verdicts each move up to 375 copies, and as many log copies beside a lost rack. The largest burst without a verdict, 889 additions, came a minute after a substitution, as a renewal does.
+  The log does not name the shards of an addition, so a loop in a few shards would not show.
+- **Late verdicts cannot be judged**, because the backlog hides single waits.
+- **Handoffs did not become fewer:** 2,261 before the outage, 9,449 during it and 3,244 afterwards. The model also makes about 60% more with these hosts, but not nine times as many.
+- **The catch-up did not finish.**
+- **The limited disk** got its verdict after 1.8 s, and its 219 primaries were replaced at once. Writes fell to 42,000/s in the next second, and were back above 300,000/s after ten, while the limit still held.
+  The p50 rose from about 1 s to 6 s and stayed there. Two other nodes began to lose 4 to 5 cores at the same time, so that is an upper bound of the disk's cost.
+
+All 59 "degraded" verdicts were for a stalled disk, on 14 nodes. Each stall of 0.6 s is logged again: one node had 15, and the limited disk 6.
+Of 70 failed snapshot transfers, 66 were cancelled because the copy was unlisted or had a newer primary, and four lost their connection. 49 went to one returned node just after its slow verdict. 626 others had been sent by the end of the load.
+
+### The quarantine's warning was false
+
+Four nodes reported 533 unproven writes in 65 shards, although no node had restarted. **That is a bug of the classification, and no sign of a wrong truncation.**
+`promoteCopy` records an unverified term whenever the candidate is no verified member, and a base copy is no member. A verified log copy has every acknowledged write, so such a promotion is as safe as any other.
+The unacknowledged writes that a deposed primary or its replica discards afterwards are then unproven instead of routine. They stay until `discard-quarantine`, and `remove-node` refuses their node until then.
+
+A test of the state machine gave that class after the promotion of a base copy, and the routine class after that of a member. Five of the ten shards that the warning names are in the log's promotions from a stalled node to the slowest one, whose copies were excluded.
+For the others we infer the same cause. The simulator's checker makes the same assumption, so it did not object. `e32486b8` has the same code, but its run had no such stall.
+
+### What stands in the way
+
+1. **These hosts.** With a rack down, half of the remaining nodes were slow at times. Log copies replace at most a quarter.
+2. **The latency exceeded what the generators' connections allow.** Each has 500 for 4,375 single writes/s, so its backlog grows once the mean exceeds 114 ms, and 108 ms for reads.
+   The gateways measured means of 143 to 248 ms for writes and 89 to 169 ms for reads from the outage on. That is why the backlog never drained, and the percentiles of seconds are mostly time in the generators' queues.
+   We do not know whether more connections would have carried the load, or only lengthened the nodes' queues.
+3. **Beside a lost rack, a node that lacks CPU time gets a full share back.** One that lost about 4 cores throughout had four verdicts within 90 s, and about 230 primaries between them.
+   We infer that the primary limit forces this: it is 216, and the others exceed it once three of 16 nodes lead nothing. Each such cycle moves hundreds of primaries and members.
+4. **A shard with both complete copies on slow nodes [has no good primary](bugs/both-complete-copies-stall.md).** That same node led 187 shards from second 190 to 250 while it was slow, and shared 184 with a node that was slow too.
+   One stall promoted about 120 copies on the node with 2.5 cores left. A node has most of its shards in common with only two or three nodes of each other rack, so one bad pair holds up 6% of all shards, and most batches.
+5. **The load of slow nodes falls on few others.** One node held about 1,100 log copies. Another led all of its 375 shards, and sent 208 of at most 246 MB/s.
+
 ## Three machines
 
 One run of `d4aeab3` with three such nodes, two generators and an eighth of the load answered the first question. Nothing was lost or wrong.
