@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,13 +41,26 @@ func (n *uploadingNode) changeState(change func(*protocol.StateDelta)) {
 	n.changed <- struct{}{}
 }
 
+// runInBubbleWithEmptyPools is synctest.Test for a test that writes tables. Their writer keeps channels in a sync.Pool,
+// and a channel must not cross a bubble's boundary. Two collections empty every pool.
+func runInBubbleWithEmptyPools(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	emptyPools := func() {
+		runtime.GC()
+		runtime.GC()
+	}
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
+}
+
 func TestRunningUploadOutlastsAHandoffButNotItsSnapshot(t *testing.T) {
 	for name, endUpload := range map[string]func(*protocol.StateDelta){
 		"no further change": nil,
 		"ended task":        func(records *protocol.StateDelta) { records.Repositories[0].Tasks = nil },
 		"deleted index":     func(records *protocol.StateDelta) { records.Indices, records.Shards = nil, nil },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		runInBubbleWithEmptyPools(t, func(t *testing.T) {
 			f, snapshot := newExpiryFixture(t), &service.Backup{Name: "wednesday"}
 			e, _, err := engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine", MemoryBudget: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
 			testutil.RequireNoError(t, err)
