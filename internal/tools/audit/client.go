@@ -43,6 +43,11 @@ func NewClient(urls []string, caFile, user, password string) (*Client, error) {
 	return &Client{urls, user, password, &http.Client{Transport: transport, Timeout: clientTimeout}}, nil
 }
 
+// copyWithTimeout returns a client that shares c's connections, and waits for timeout instead of clientTimeout.
+func (c *Client) copyWithTimeout(timeout time.Duration) *Client {
+	return &Client{c.URLs, c.user, c.password, &http.Client{Transport: c.httpClient.Transport, Timeout: timeout}}
+}
+
 // SendRequest returns the status and body, or statusNotSent or statusNoResponse and the error's text.
 func (c *Client) SendRequest(node int, method, path, body string) (int, []byte) {
 	status, _, content := c.sendRequestForHeader(node, method, path, body)

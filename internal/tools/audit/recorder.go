@@ -416,9 +416,10 @@ func (r *Recorder) CompareCopies() error {
 
 // verifyCopies records the cluster's comparison of all copies. It retries if shards cannot be compared, never if they differ.
 func (r *Recorder) verifyCopies(ctx context.Context, isFinal bool) error {
+	client := r.client.copyWithTimeout(r.options.SettleTimeout) // The comparison reads all data.
 	return r.retryOnNodes(ctx, func(node int) error {
 		callTime := r.GetTime()
-		status, content := r.client.SendRequest(node, http.MethodPost, "/_syncset/verify/"+r.getIndexName("-*"), "")
+		status, content := client.SendRequest(node, http.MethodPost, "/_syncset/verify/"+r.getIndexName("-*"), "")
 		var response struct {
 			CopyCount           int `json:"copy_count"`
 			Differences, Errors []json.RawMessage
