@@ -578,6 +578,7 @@ A file, number or parameter was misread, or incomplete output looked complete.
 
 A report was derived from the configuration, instead of from what the process really does.
 
+- [The promotion of a base copy raises a false warning about old disks](base-promotion-raises-false-warning.md)
 - [Administrative changes were logged without their user](audit-log-without-user.md)
 - [drain reported success before any copy had moved](drain-ends-early.md)
 - [Expired certificates were reported as healthy](expired-certificates-reported-healthy.md)
