@@ -422,7 +422,7 @@ No run lost a write or returned a wrong answer.
 
 1. [A second `recover-cluster` asks for `--accept-data-loss`](bugs/second-recovery-asks-for-data-loss.md) (seed 706). It is open. That run ended without its final reads, and its other checks had no violation.
 2. The new flag `-secure` of `TestChaosOnBothSites` gives the replicators a gateway among their URLs, although the manual requires nodes to replicate users. With seed 3 a replicator reached it and exited, which failed the test.
-   That is the test's error, and it is not fixed: with `-secure`, `startChaosSite` must leave the gateways out of its client. The seed passed with that change, which was not committed.
+   That was the test's error. With `-secure`, `startChaosSite` now leaves the gateways out of its client, and the seed passed with that change.
    The replicator accepts such a list at its start, and stops only when it first asks the gateway.
 
 ### Runs
@@ -458,7 +458,7 @@ run_audit --seed 708 --duration 400s --operations 180000 --upgrade-from "$PREVIO
   --scenarios two-nodes,old-disk,aliases,indexed-fields,write-errors,majority-loss,replica-count
 # 4. Disk faults
 go run ./cmd/syncset chaos --secure --gateways 2 --duration 150s --rate 400 --seed 709
-# 5. The standby, which can fail through finding 2
+# 5. The standby
 SYNCSET_LONG_TESTS=1 go test ./tests/standby -run Chaos -v -timeout 0 -secure -seed 3 -duration 10s -losses partitioned,incomplete
 # 6. Recoveries, which can fail through finding 1
 run_audit --seed 706 --duration 170s --operations 90000 \
