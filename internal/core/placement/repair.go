@@ -269,7 +269,8 @@ func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
 	return (p.CanAddCopy(shard) || p.hasFullNodeInFreeRack(shard)) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
 }
 
-// chooseSurplusMember returns the member that a shard above its target loses first.
+// chooseSurplusMember returns the member that a shard above its target loses first. A slow member precedes
+// the others, since a dropped one would be rebuilt to replace it.
 func (p *Planner) chooseSurplusMember(shard *protocol.Shard) *protocol.Copy {
 	entry := p.shards[shard.Id]
 	shard = shard.OmitLogCopies()
@@ -284,6 +285,7 @@ func (p *Planner) chooseSurplusMember(shard *protocol.Shard) *protocol.Copy {
 			compareBools(isLeaving(a), isLeaving(b)),
 			cmp.Compare(getRackConflict(nodeA, memberNodes), getRackConflict(nodeB, memberNodes)),
 			compareBools(a.Id != shard.PrimaryCopyId, b.Id != shard.PrimaryCopyId),
+			compareBools(nodeA.condition.IsSlow, nodeB.condition.IsSlow),
 			p.compareCopyCosts(entry.index, nodeA, nodeB),
 		)
 	})
