@@ -102,6 +102,18 @@ func (c *checker) suspendSafetyChecks(state *cluster.State, id protocol.ShardID,
 	}
 }
 
+// recordUnlistedCandidates follows the promotion that continues a shard from an attached log copy. The recovering candidates
+// that it unlists belong to the earlier history, and can have committed entries beyond that log copy's.
+func (c *checker) recordUnlistedCandidates(previous, shard *protocol.Shard) {
+	if previous == nil || !cluster.AwaitsAttachedLogCopy(previous) || shard.PrimaryTerm == previous.PrimaryTerm {
+		return
+	}
+	loss := &c.getHistory(shard.Id).loss
+	loss.survivors = slices.DeleteFunc(loss.survivors, func(survivor qualifiedCopyID) bool {
+		return previous.FindMember(survivor.id) == nil && !shard.IsCopyListed(survivor.id, survivor.node)
+	})
+}
+
 // endSafetyChecks exempts a shard until its next recovery or acceptance of data loss.
 func (c *checker) endSafetyChecks(id protocol.ShardID) {
 	c.suspendSafetyChecks(c.state, id, math.MaxUint64)

@@ -112,6 +112,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	c.checkDroppedRacks(previous, entry)
 	for _, shard := range entry.delta.GetShards() {
 		c.recordRestoreChange(previous.GetShard(shard.Id), shard, requestTime)
+		c.recordUnlistedCandidates(previous.GetShard(shard.Id), shard)
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)
 		c.checkChurn(previous.GetShard(shard.Id), shard)
 		c.recordCatalogChange(previous.GetShard(shard.Id), shard)
