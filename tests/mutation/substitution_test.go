@@ -15,6 +15,10 @@ func init() {
 				added.IsFailed, added.VerifiedIncarnation = false, e.Nodes[node].Incarnation
 			}`},
 		}},
+		{name: "commit without a relocated log copy before its removal", seedStep: substitutionSeedStep, patches: []patch{
+			{"replication/follower.go", "return f.member != nil || f.addition.stage >= stageRequired",
+				"return f.member != nil && !f.deferToRelocation() || f.addition.stage >= stageRequired"},
+		}},
 		{name: "keep no base copy of a slow member", seedStep: substitutionSeedStep, patches: []patch{
 			{"cluster/membership.go", "\tremoveFailedMembers(shard)\n\te.raiseMinInSyncCopies(shard)\n", `removeFailedMembers(shard)
 			shard.BaseCopies = slices.DeleteFunc(shard.BaseCopies, func(base *protocol.Copy) bool { return e.IsCopySubstituted(shard, base.NodeId) })
