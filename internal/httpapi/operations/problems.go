@@ -71,12 +71,18 @@ func findSnapshotProblems(state *cluster.State, reports map[protocol.NodeID]*ser
 	return problems
 }
 
+// isDeferredAsSlow reports whether the copy on node stays out of in_sync even if it has caught up, so that its lag cannot decrease.
+func isDeferredAsSlow(state *cluster.State, id protocol.ShardID, node protocol.NodeID) bool {
+	shard := state.GetShard(id)
+	return state.IsCopyExcluded(shard, node) || shard.UsesLogCopies() && state.Nodes[node].GetSlowness().GetExcludesCopies()
+}
+
 func findStalledRecoveries(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	shardNames := map[string][]string{} // by the name of the recovering copy's node
 	for _, report := range reports {
 		for _, copyReport := range report.Copies {
 			for _, target := range copyReport.StalledRecoveryNodes {
-				if index := state.FindIndexByShard(copyReport.Shard); index != nil && state.IsNodeAlive(target) {
+				if index := state.FindIndexByShard(copyReport.Shard); index != nil && state.IsNodeAlive(target) && !isDeferredAsSlow(state, copyReport.Shard, target) {
 					nodeName := state.Nodes[target].Name
 					shardNames[nodeName] = append(shardNames[nodeName], fmt.Sprintf("%s/%d", index.Name, copyReport.Shard-index.FirstShardId))
 				}
@@ -151,10 +157,11 @@ func describeSlowNode(node NodeStatus) Problem {
 	if node.CopyCount > 0 {
 		effect = fmt.Sprintf("It slows the writes of the %d shards that keep its copy in sync.", node.CopyCount)
 	}
-	return Problem{
-		fmt.Sprintf("Node %s is slow: %s. %s", node.Name, node.SlownessEvidence, effect),
-		"Check its network, disk and CPU. It returns by itself once it keeps up, or run " + formatCommand("drain", node.Name) + ".",
+	remedy := "Check its network, disk and CPU. It returns by itself once it keeps up, or run " + formatCommand("drain", node.Name) + "."
+	if node.IsDraining {
+		effect, remedy = effect+" "+describeDrain(node), "Each copy stays until its shard has all copies in sync on other nodes."
 	}
+	return Problem{fmt.Sprintf("Node %s is slow: %s. %s", node.Name, node.SlownessEvidence, effect), remedy}
 }
 
 func (s *Status) findNodeProblems() (problems []Problem) {
@@ -170,7 +177,7 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 		case node.IsDiskFull:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is full, so its shards can refuse writes.", node.Name),
 				"Free space or delete an index, and writes resume by themselves. Or run " + formatCommand("drain", node.Name) + "."})
-		case node.SlownessEvidence != "":
+		case node.SlownessEvidence != "" && (!node.IsDraining || node.CountCopiesToDrain() > 0):
 			problems = append(problems, describeSlowNode(node))
 		case node.IsDiskStalled:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is slow or hung.", node.Name),
