@@ -68,3 +68,20 @@ func TestLogCopyStaysIfItsReplacementDoesNotAnswer(t *testing.T) {
 		s.requireLongestWait(10*time.Second, 2*slowSyncDelay+fastWriteLatency)
 	})
 }
+
+func TestLogCopyLeavesTheRackOfThePrimaryForASlowNode(t *testing.T) {
+	runSubstitutionTest(t, time.Minute, func(s *substitutionTest) {
+		s.holdRebuilds()
+		s.nodes[0].syncDelay = slowSyncDelay
+		s.measureLongestWait(4 * time.Second)
+		s.allowsSharedRack = true
+		s.nodes[4].syncDelay = slowSyncDelay
+		s.stallDisk(s.nodes[4], 0, time.Second)
+		s.measureLongestWait(3 * time.Second)
+		for _, index := range []int{1, 7} {
+			s.stopMachine(s.nodes[index].machine, false)
+		}
+		s.measureLongestWait(4 * time.Second)
+		s.requireSeparateRacks(2 * time.Second)
+	})
+}

@@ -9,8 +9,8 @@ import (
 )
 
 // listSubstituteNodes returns the nodes whose log copy would serve the shard as well as the copy on replacedID, and how many
-// members the shard lacks without that copy. They are not slow, and share no more racks with the other working members.
-func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol.NodeID) (nodes []*nodeEntry, missingCount int) {
+// members the shard lacks without that copy. They share no more racks with the other working members, and are slow only if allowsSlowNode.
+func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol.NodeID, allowsSlowNode bool) (nodes []*nodeEntry, missingCount int) {
 	var workingNodes []*nodeEntry
 	isPossible := p.state.HasVersion(cluster.VersionLogCopies) && !shard.IsRestoring
 	for _, member := range shard.InSync {
@@ -24,7 +24,7 @@ func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol
 	}
 	maxConflict := getRackConflict(p.nodes[replacedID], workingNodes)
 	for _, node := range p.nodeList {
-		if node.record.Id != replacedID && node.acceptsCopies() && !node.condition.IsSlow && cluster.CanPlaceLogCopy(shard, node.record.Id) &&
+		if node.record.Id != replacedID && node.acceptsCopies() && (allowsSlowNode || !node.condition.IsSlow) && cluster.CanPlaceLogCopy(shard, node.record.Id) &&
 			getRackConflict(node, workingNodes) <= maxConflict {
 			nodes = append(nodes, node)
 		}
@@ -34,13 +34,13 @@ func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol
 
 // CanSubstituteLogCopies reports whether the shard has, or can get, the log copies that it needs without its copy on node.
 func (p *Planner) CanSubstituteLogCopies(shard *protocol.Shard, node protocol.NodeID) bool {
-	nodes, missingCount := p.listSubstituteNodes(shard, node)
+	nodes, missingCount := p.listSubstituteNodes(shard, node, false)
 	return len(nodes) >= missingCount
 }
 
 // PlanSubstitute returns the node of the one log copy that replaces the member on replacedID, or zero.
 func (p *Planner) PlanSubstitute(shard *protocol.Shard, replacedID protocol.NodeID) protocol.NodeID {
-	nodes, missingCount := p.listSubstituteNodes(shard, replacedID)
+	nodes, missingCount := p.listSubstituteNodes(shard, replacedID, false)
 	if missingCount != 1 {
 		return 0
 	}
@@ -48,6 +48,7 @@ func (p *Planner) PlanSubstitute(shard *protocol.Shard, replacedID protocol.Node
 }
 
 // PlanRelocation returns a node in another rack for the log copy on replacedID, if all members work and share one rack, or zero.
+// The rack takes precedence over slowness, as in PlanLogCopies.
 func (p *Planner) PlanRelocation(shard *protocol.Shard, replacedID protocol.NodeID) protocol.NodeID {
 	rack := p.nodes[replacedID].record.Rack
 	if slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
@@ -55,7 +56,7 @@ func (p *Planner) PlanRelocation(shard *protocol.Shard, replacedID protocol.Node
 	}) {
 		return 0
 	}
-	nodes, missingCount := p.listSubstituteNodes(shard, replacedID)
+	nodes, missingCount := p.listSubstituteNodes(shard, replacedID, true)
 	if missingCount != 1 {
 		return 0
 	}
@@ -68,7 +69,9 @@ func (p *Planner) chooseSubstitute(shard *protocol.Shard, nodes []*nodeEntry) pr
 		return 0
 	}
 	getCost := func(node *nodeEntry) int { return (node.logCopyCount + 1) * (int(node.condition.ShedLevel) + 1) }
-	best := slices.MinFunc(nodes, func(a, b *nodeEntry) int { return cmp.Compare(getCost(a), getCost(b)) })
+	best := slices.MinFunc(nodes, func(a, b *nodeEntry) int {
+		return cmp.Or(compareBools(a.condition.IsSlow, b.condition.IsSlow), cmp.Compare(getCost(a), getCost(b)))
+	})
 	p.shards[shard.Id].addLogCopy(shard.Id, best)
 	return best.record.Id
 }
