@@ -37,7 +37,7 @@ After a second `accept-data-loss`, `salvage` and `import` restored every write e
 Writes with a timeout of 1 s did get that 500 in those runs. That fits the documented cause, but does not prove it.
 
 **One later run is unexplained.** Of five more runs at `546c9d6e`, one reported a failure, and its log was deleted before it was read. Its duration matches a wait of 25 s for a log copy beside a member whose syncs took 0.9 s,
-after which the script stops without reading the keys. Three repetitions of that setup got the log copy within 1 s.
+after which the script stops without reading the keys. Three repetitions of that setup got the log copy within 1 s. [A later test](control-plane-churn.md#the-missing-log-copy) reproduced the wait on a machine that was short of CPU time.
 
 ## Second reading
 
