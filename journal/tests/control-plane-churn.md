@@ -21,7 +21,7 @@ Four shards had both replicas on nodes with syncs of 200 and 250 ms. No run had 
 | Then | Result |
 |---|---|
 | Two renewals of the log copies | 16 and 20 changes, and none in between. No write waited more than 0.4 s |
-| A drain of the primary's node, the log copy's, or the base copy's | It ended after 30, 60 and 80 s. The last waited for the rebuild of the other slow copy, because a draining copy is dropped only from a complete shard |
+| A drain of the primary's node, the log copy's, or the base copy's | It ended within 30, 60 and 80 s. The last waited for the rebuild of the other slow copy, because a draining copy is dropped only from a complete shard |
 | A crash of each of those nodes | No changes after the first 8 s, and no shard in one rack |
 
 ## The missing log copy
