@@ -18,6 +18,7 @@ The simulator now fails a run in which one shard's primary or members change mor
 
 In seed 31787 it found a second livelock, with a complete rebuild in each cycle. A shard had more copies than racks, and its slow copy was alone in one. That copy was rebuilt in another rack, and added back for its rack. The replacement was then dropped as a surplus.
 A slow copy is now replaced only if its shard keeps as many racks.
+[More seeds](seeds-of-version-5.md#with-the-stability-check) found a third livelock, and an error in this check.
 
 ## The late verdict
 

@@ -57,3 +57,29 @@ That is stricter where a drain ends or a disk is freed meanwhile. `TestDroppedRa
 
 After the later changes to log copies, seeds 100,000 to 159,999 ran again. One failed, 154544, by an error in the simulator. After an index had been deleted, both of its members got old disks, because the limit
 of one old disk covers only the shards that exist. A cluster recovery then revived the index from those, and could not know that they lacked entries. The checks now stop for a deleted shard whose reported copies are all behind, if two of them are on old disks.
+
+## With the stability check
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `88d0efec` | 1 to 80,000 | 4613, 51457, 58335, 65625, 72373 |
+| `f3fa4087`, which corrects those five | 80,001 to 120,000 | 118072 |
+
+**A third livelock, in the product (51457, 65625, 72373).** A shard had two slow copies that were due for a rebuild, and only one node without a copy. Each cycle took 200 ms and included a complete rebuild:
+
+1. Both verdicts count on the free node, so neither retains the shard. The first slow copy is removed and rebuilt there, and then the second is removed.
+2. No node is free now, so both verdicts retain the shard, and both slow copies are added back.
+3. The shard has a surplus member, and drops a fast one, which frees its node.
+
+The surplus is now a slow member, unless another is leaving or shares a rack. No fast node becomes free, so the cycle ends after one rebuild. `TestSurplusIsTheSlowMember` fails without the change.
+Scenarios with two lasting delays on six nodes did not reach the cycle, so only the three seeds test all of it.
+
+**Three errors in the checks:**
+
+| Seed | Error | Correction |
+|---|---|---|
+| 4613 | Each sync of a member that the shard needed took 190 ms, against a failure timeout of 150 ms. The member rightly failed and returned once per sync, and the check overlooked that continuing fault. We first suspected the log copy and the recovering copy on one node, which is intended | The failure of a member with an injected delay of at least the failure timeout permits two more changes, at most once per timeout and shard. With the fixes of the first two livelocks disabled, the check still fails both scenarios and seed 31787 |
+| 58335 | `accept-data-loss` beside a log copy keeps the other complete copies as candidates, and the next promotion unlists them. One of them restarted later and replayed its own log, which had the writes whose loss was accepted. The checker counted it as part of the new history, and reported a violation of P2 | The candidates that this promotion unlists belong to the earlier history. One that stays listed is still checked |
+| 118072 | A placement was refused, because `accept-data-loss` preceded it in the same entry. The check blamed it for the racks that the acceptance had dropped | The check skips refused placements |
+
+`TestFixedBugsStayFixed` replays all six seeds.

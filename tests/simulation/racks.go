@@ -35,10 +35,10 @@ func (c *checker) checkDroppedRacks(previous *cluster.State, entry *consensusEnt
 		}
 		return len(racks)
 	}
-	for _, change := range entry.command.GetChanges() {
+	for i, change := range entry.command.GetChanges() {
 		id := change.GetPlace().GetShardId()
 		before, after := previous.GetShard(id), c.state.GetShard(id)
-		if len(change.GetPlace().GetDroppedCopyIds()) == 0 || after == nil {
+		if len(change.GetPlace().GetDroppedCopyIds()) == 0 || after == nil || entry.results[i].Error != protocol.AdminError_ADMIN_ERROR_NONE {
 			continue
 		}
 		if countRacks(after, after) < countRacks(before, after) && view.state.SharesRackNeedlessly(after, view.state.CountRacks()) {

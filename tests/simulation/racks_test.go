@@ -34,6 +34,7 @@ func TestDroppedRacksAreJudgedByTheLeadersView(t *testing.T) {
 			command: &protocol.Command{Changes: []*protocol.Change{
 				{Operation: &protocol.Change_Place{Place: &protocol.Placement{ShardId: 1, DroppedCopyIds: []protocol.CopyID{4}}}},
 			}},
+			results: []*protocol.ChangeResult{{}},
 		}
 		func() {
 			defer func() {

@@ -51,7 +51,7 @@ var expectedEvents = []string{
 func TestFixedBugsStayFixed(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
 		"term-lineage":                            {8305, 79728, 175824, 207240, 1129051, 1164768, 2231185, 2286295},
-		"seeds-of-version-5":                      {4613, 37356, 47592, 51457, 58335, 108336, 114884, 115935, 154544, 160149},
+		"seeds-of-version-5":                      {4613, 37356, 47592, 51457, 58335, 65625, 72373, 108336, 114884, 115935, 118072, 154544, 160149},
 		"leads-of-version-5":                      {28840},
 		"false-isolation":                         {4300960},
 		"promotion-commits-through-non-voter":     {23474},
