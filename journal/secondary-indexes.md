@@ -94,9 +94,18 @@ OpenSearch's third run was repeated, because its data was deleted by mistake whi
 **Three runs with 20 million scans and three copies failed.** None finished its fill in 170 s. The benchmark repeated a whole batch of 10,000 if one item was refused, and in a smaller run the nodes refused one item for every three written.
 That is the probable cause. It now repeats only the refused items.
 
+## Twenty million scans with three copies
+
+[The manual](../docs/benchmarks.md#secondary-indexes) has the figures with a budget of 8 GiB, where the fill ran at 302,000 writes/s and 44 µs each. The first attempt had the default of 1 GiB for each node's 3,000 copies.
+Its fill slowed from 222,000 writes/s to a mean of 47,000, at 444 µs each. The processes then kept 22 cores busy for the remaining 90 s, single writes had a p99 of 0.5 s, and the searches one of 12 and 32 s.
+
+One node with 3,000 copies and that budget showed the cause. Its heap grew to 1.1 GB against a limit of 0.93 GB, so the collector ran continuously. `requestHistory` had 517 MB of it.
+It keeps a record of every recent write, and only its length for each copy is bounded, not its total. **That is an open bug, which has no script yet.** It probably also explains the three fills that failed above.
+
+The newest scans missed 100 ms only in the run directly after the fill. In a local profile, half of a node's time went to scans of runs' postings, probably to count the first 10,000 matches. That was not changed.
+
 ## What remains
 
-- The p99 with 20 million scans and three copies, and the floods beside writes at that size, are unmeasured. The steps are `-shards 3000 -documents 20000000 -document-size 100 -batch-size 10000 create index fill order newest writes writes+newest writes writes+order`.
 - The first search after a long time without one indexes all write buffers of the primaries. Directly after the fill of 20 million, it took 4.6 s on the four cores, and the next 60 searches had a p99 of up to 236 ms beside the merges.
 - A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
 - A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy.

@@ -85,6 +85,21 @@ A profile of one node agrees with a small cost in all three runs: the feed's han
 The rate includes about a second for the replicator's start. On four cores, a page took 0.3 to 2.3 s to fetch and up to 10 s to apply, so the standby's write path is the limit there, not the source's scan.
 In its profile, a third of the event loop's time went to growing the log's pending buffer, and 18% of the node's to parsing pages. The buffer doubles since `b3b5935`, after which the catch-up was not measured.
 
+## Three more runs
+
+These are of `6f0160c9`. The phase without the replicator now starts 5 s after its end, so each outage lasts 10 s.
+
+| Run | Seconds that the cores waited | µs per write: with, without, with | Lag, p99 | Catch-up from the log, writes/s | From beyond it |
+|---|---|---|---|---|---|
+| 1 | 79 | 256, 254, and then the limit of 65 s | 2.0 s | **59,000** | Not started: one shard was still in the log |
+| 2 | 5 | 249, 234, 204 | 0.32, 0.60 s | **84,000** | 105,000 |
+| 3 | 3 | 253, 229, 222 | 0.32, 0.29 s | 100,000 | 110,000 |
+
+The phases with the replicator differ by up to 20%, so the added -3.0% and 3.8% are rough. Against only the earlier phase, they would be 6.6% and 10.5%.
+
+**Why a catch-up had not ended in 45 s.** The benchmark waits for a lag below 1 s, which saturated cores do not reach even without a backlog. On four saturated cores, the lag fell to 5.9 s within 8 s, and then stayed at 2 to 5 s until the limit.
+At that load its p99 was 2 s before any outage, and at 40% of it the catch-up took 3.3 s. The unfinished run had lost four cores, and its lag had reached 2.5 s, so this is the probable cause. It printed no progress, as the benchmark now does.
+
 ## Limits
 
 - A tail is merged key by key, so a reader can see a part of an atomic group meanwhile.
