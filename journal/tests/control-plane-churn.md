@@ -1,7 +1,7 @@
 # A test of two slow copies, and of the relocation of log copies
 
 This model-run test aimed at [the fixes of churn](../control-plane-churn.md) and at [the racks of log copies](../log-copies-for-slow-members.md#racks). It ran for about 25 minutes, on four cores of a busy machine.
-Most clusters had six or nine nodes in three racks, and `strace` delayed their syncs. Each run ended with a read of every key and `verify`. None of over 148,000 acknowledged writes in 45 runs was lost.
+Most clusters had six or nine nodes in three racks, and `strace` delayed their syncs. Each run ended with a read of every key and `verify`. None of over 169,000 acknowledged writes in 47 runs was lost.
 
 ## Finds
 
@@ -12,7 +12,7 @@ Most clusters had six or nine nodes in three racks, and `strace` delayed their s
 | `status` hid the drain of a slow node, and advised to drain it | That drain waited for a second slow node's `--rebuild-delay` | Fixed. `TestStatusShowsTheDrainOfASlowNode` |
 | `status` said that excluded copies had made no progress for a minute, although they followed the log | Their lag was at its minimum already | Fixed. `TestExcludedCopyIsNoStalledRecovery` |
 
-The relocation now has a mutation, which commits without the old log copy before its removal. It took 1,350 seeds to detect.
+With the fix, 5,000 seeds with the faults that aim at substitution found no violation. The relocation now has a mutation, which commits without the old log copy before its removal. It took 1,350 seeds to detect.
 
 ## What held
 
@@ -51,4 +51,4 @@ One process stays short of CPU time for 30 s after its timers were 2 ms late on 
 
 ## Not covered
 
-Shedding under stolen CPU time, more copies than racks, network delays, and a count of the writes between a promotion and the relocation. Polls at intervals of 0.5 s never saw that window.
+Shedding under stolen CPU time, more copies than racks, network delays, and a count of the writes between a promotion and the relocation. With the fix, one poll saw that window, at intervals of 0.5 s.
