@@ -113,6 +113,9 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 		if err := operator.Client.SendJSON(ctx, phase.method, phase.path, body, &response); err != nil {
 			return err
 		} else if failedCount := response.Shards.Failed + response.Snapshot.Shards.Failed; failedCount > 0 {
+			if status, err := s.GetStatus(ctx); err == nil { // A copy that is out of sync fails without a reason.
+				s.printEvents(status.Events, phase.startTime)
+			}
 			return fmt.Errorf("the %s failed on %d shards: %v", phase.name, failedCount, response.Shards.Failures)
 		}
 		if phase.waitForEnd != nil {
