@@ -64,7 +64,7 @@ of one old disk covers only the shards that exist. A cluster recovery then reviv
 |---|---|---|
 | `88d0efec` | 1 to 80,000 | 4613, 51457, 58335, 65625, 72373 |
 | `f3fa4087`, which corrects those five | 80,001 to 160,000 | 118072 |
-| `f12343c6`, which corrects all six | 1 to 80,000, and 160,001 to 200,000 | None |
+| `f12343c6`, which corrects all six | 1 to 200,000 | None |
 
 **A third livelock, in the product (51457, 65625, 72373).** A shard had two slow copies that were due for a rebuild, and only one node without a copy. Each cycle took 200 ms and included a complete rebuild:
 
