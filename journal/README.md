@@ -175,6 +175,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 ## Independent checks and reviews (model-labelled)
 
 - [A second reading of cluster version 5](tests/second-reading-of-version-5.md)
+- [A second reading of the last changes to checks](tests/second-reading-of-the-last-checks.md)
 - [A test of log copies](tests/log-copies.md)
 - [A test of log copies for slow members](tests/log-copies-for-slow-members.md)
 - [A test of searches by fields](tests/queries.md)
