@@ -443,6 +443,7 @@ The first six rows had 389,268 acknowledged writes and 9,944 answered queries, a
 | Before `89c6fd6f` | Standby, seed 2 | 2,753 writes | 34 | 0 |
 | `eebd40d5` | Standby, seed 3, command 5 | 2,557 writes | 36 | **Failed:** finding 2 |
 | The same, without gateways | Standby, seed 3, command 5 | 7,123 writes | 56 | 0 |
+| `ebb84f07` | Seed 710, command 2, on six cores | 128,811 | Not counted | 0, but the run **failed**: [a crash left a failed snapshot](bugs/crash-leaves-failed-snapshot.md) |
 
 To repeat the check, run these from the repository's root. Each takes 3 to 10 minutes, and `--partitions` needs root. `PREVIOUS` is the binary of `537b0e6`.
 

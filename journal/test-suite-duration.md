@@ -47,3 +47,8 @@ The figures are from a 32-core machine with a load average of 130 to 500, so the
 
 Others only look alike. The two tests of a node that missed an index's creation fetch the state through a pattern and through a name, and whichever ran first would hide the other.
 The two full-disk tests have a real `ENOSPC` and a watermark. The bit-flip tests find the damage through a read and through the scrubber.
+
+## An open intermittent failure
+
+`TestBackgroundWorkFinishesBesideLiveLoad` has failed twice, at load averages of 204 and 98, with "the rewrite failed on 1 shards: []". A force merge counts a copy that is out of sync as failed, without a reason.
+We suspect a slow verdict, but neither run kept its events. The scenario now prints them. A retry was rejected, because it would also hide a wrong removal.

@@ -399,6 +399,7 @@ A limit or a retry reacted to a symptom that it also caused. See [the fair sched
 The state of backups is split between Raft and the repository, whose answers can be stale, partial or wrong.
 
 - [An abandoned start made a complete snapshot unrestorable](abandoned-start-hides-snapshot.md)
+- [A crash at the start of a policy's run leaves a failed snapshot](crash-leaves-failed-snapshot.md)
 - [One spurious 404 made a cleanup delete files of a running snapshot](bare-404-deletes-inherited-files.md)
 - [A proxy's page made a cleanup delete the files of complete snapshots](cleanup-trusts-non-s3-listing.md)
 - [A snapshot with a corrupt start record cannot be deleted by its listed name, and blocks all cleanups](corrupt-start-record-blocks-cleanup.md)
