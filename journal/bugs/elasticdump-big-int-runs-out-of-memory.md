@@ -14,4 +14,4 @@ So one page size has to serve every dump. A page with fewer than `--limit` docum
 | Short pages with `terminated_early` and a failed shard, after which the client asks again | It discards that page's hits, and first reports the failed shard as an error |
 | Compress or stream the page | The client parses the whole text at once |
 
-This failure is visible and loses nothing, and a lower `--limit` avoids it. [The guide](../../docs/change-feed.md#scroll) states it as a limit.
+This failure is visible and loses nothing, and a lower `--limit` avoids it. [The guide](../../docs/reference/change-feed.md#scroll) states it as a limit.
