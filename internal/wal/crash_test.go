@@ -114,6 +114,8 @@ func (i *crashImage) checkRecovery(t *testing.T) {
 		if len(actual) > 0 {
 			reopened.requireRecovered(copyID, actual, false)
 			log.requireRead(copyID, actual)
+			log.waitForIndexFiles()
+			log.requireRead(copyID, actual) // overwriteOldBytes has run, and must have kept every entry.
 		}
 	}
 	log.requireClose()

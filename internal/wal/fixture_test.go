@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -136,6 +137,16 @@ func (f *fixture) getLogSize() int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.getTotalSize()
+}
+
+// waitForIndexFiles returns once every closed segment has its index file, and so has no old bytes.
+func (f *fixture) waitForIndexFiles() {
+	f.t.Helper()
+	waitUntil(f.t, "the closed segments are indexed", func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return !slices.ContainsFunc(f.segments, func(s *segment) bool { return !s.hasIndexFile && !s.closeTime.IsZero() })
+	})
 }
 
 func (f *fixture) requireClose() {

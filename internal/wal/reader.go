@@ -41,8 +41,8 @@ func (l *Log) Read(copyID protocol.CopyID, fromSeqNo uint64, maxBytes int) ([]pr
 	var entries []protocol.Entry
 	var err error
 	var views []extentView
-	// If the segment is recycled during the first attempt, the second finds the repeated entries.
-	for range 2 {
+	// If a segment is trimmed during one attempt, the next finds the entries that retainExtent has repeated.
+	for isStale := true; isStale; isStale = l.hasTrimmedSegment(views) {
 		l.mutex.Lock()
 		state := l.copies[copyID]
 		if state == nil || fromSeqNo <= state.unreadableSeqNo {
@@ -51,9 +51,13 @@ func (l *Log) Read(copyID protocol.CopyID, fromSeqNo uint64, maxBytes int) ([]pr
 		}
 		views = collectExtents(l.segments, copyID, fromSeqNo)
 		l.mutex.Unlock()
-		if entries, err = l.directory.readEntries(views, fromSeqNo, max(maxBytes, 1)); len(entries) > 0 {
-			return entries, nil
+		var found []protocol.Entry
+		if found, err = l.directory.readEntries(views, fromSeqNo, max(maxBytes, 1)); len(found) > 0 {
+			entries = found
 		}
+	}
+	if len(entries) > 0 {
+		return entries, nil
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -64,6 +68,13 @@ func (l *Log) Read(copyID protocol.CopyID, fromSeqNo uint64, maxBytes int) ([]pr
 		return nil, fmt.Errorf("read log of copy %d from seq_no %d: %w", copyID, fromSeqNo, err)
 	}
 	return nil, ErrTrimmed
+}
+
+// hasTrimmedSegment reports whether the oldest segment of the result of collectExtents has left the log.
+func (l *Log) hasTrimmedSegment(views []extentView) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(views) > 0 && (len(l.segments) == 0 || views[len(views)-1].generation < l.segments[0].generation)
 }
 
 // collectExtents returns the copy's extents that hold entries at or after fromSeqNo, newest first.
