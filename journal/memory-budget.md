@@ -36,5 +36,5 @@ The shares of the budget still add up to more than 100%. They rely on requests, 
 
 ## Full nodes
 
-[The sizing guide](../docs/deployment.md#measured-memory) has the runs of `BenchmarkFullNode`. At 1/512 of an 800 GB disk, the routing filters of small documents did not fit: a create took 93 µs and 16 reads, instead of 4.8 µs and 0.07.
+[The sizing guide](../docs/reference/sizing.md#measured-memory) has the runs of `BenchmarkFullNode`. At 1/512 of an 800 GB disk, the routing filters of small documents did not fit: a create took 93 µs and 16 reads, instead of 4.8 µs and 0.07.
 The default is now 1/256. Half of the machine's memory still limits it.
