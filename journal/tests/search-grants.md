@@ -10,7 +10,7 @@ A model-run test as a user, on a secure cluster of three nodes, by somebody who 
 | Adding and removing entries and mappings, by name, pattern and alias | 4 users on each of the three |
 | A scroll id that another user sends; a grant that is removed, narrowed or widened between two pages; an alias that moves to a forbidden index | 4 expressions on each of the three |
 
-No response had data or a name that its user's grants did not cover, and the gateways differed from the nodes only as [their manual](../../docs/gateway.md#grants) says.
+No response had data or a name that its user's grants did not cover, and the gateways differed from the nodes only as [their manual](../../docs/reference/gateway.md#grants) says.
 
 ## Found and fixed
 
