@@ -14,6 +14,8 @@ These were written before the runs.
    and a log copy adds to another node's? Do the backup and the catch-up finish then? The limit of a quarter of the nodes, and batches that touch nearly every node, need all 24.
 5. That run had no stalling disk, and showed [three faults of the control plane](control-plane-churn.md) that have since been fixed against models. Are they gone on 24 machines, and does the catch-up finish?
    And what do clients see at the full load if one disk is limited to a fifth of the bandwidth that it needs, for 30 s while the rack is down?
+6. That run collapsed, and nothing separates its overloaded hosts from three commits since the run before. Placement has changed again since. Does the code of the release carry the load with a rack down, and does its catch-up finish?
+   The collapse needed a quarter of 16 live nodes to be slow at the full load, which fewer machines cannot show. It gets one run, without an injected disk limit, which counts whatever its hosts are like.
 
 ## The main job at full size
 

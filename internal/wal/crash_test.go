@@ -181,12 +181,7 @@ func TestTruncationPreventsRepeatingDiscardedEntries(t *testing.T) {
 	log := openFixture(t, options, nil)
 	old := log.appendEntries(1, 1, 1, 10)
 	nextSeqNo := log.appendFlushedSegments(2, 1, 2)
-	oldest := log.segments[0]
-	waitUntil(t, "the oldest segment is indexed", func() bool {
-		log.mutex.Lock()
-		defer log.mutex.Unlock()
-		return oldest.hasIndexFile
-	})
+	oldest := log.waitForOldestSegment()
 	expected := slices.Concat(old[:4], log.appendEntries(1, 2, 5, 1))
 	if isRetained, err := log.retainExtent(oldest, 1); isRetained || err != nil {
 		t.Fatalf("retainExtent=%t, %v with an unsynced truncation, expected false", isRetained, err)

@@ -157,14 +157,7 @@ func TestRepeatedEntriesBeforeGapCountAsTrimmed(t *testing.T) {
 	nextSeqNo := log.appendFlushedSegments(2, 1, 2)
 	log.appendEntries(1, 1, 6, 5)
 	log.appendFlushedSegments(2, nextSeqNo, 2)
-	log.mutex.Lock()
-	oldest := log.segments[0]
-	log.mutex.Unlock()
-	waitUntil(t, "the oldest segment is indexed", func() bool {
-		log.mutex.Lock()
-		defer log.mutex.Unlock()
-		return oldest.hasIndexFile
-	})
+	oldest := log.waitForOldestSegment()
 	if isRetained, err := log.retainExtent(oldest, 1); !isRetained || err != nil {
 		t.Fatalf("retainExtent=%t, %v, expected true", isRetained, err)
 	}
@@ -196,14 +189,7 @@ func TestRepeatedEntriesKeepALaterCommitRecord(t *testing.T) {
 	}
 	requireCommitted()
 	log.appendFlushedSegments(2, nextSeqNo, 2)
-	log.mutex.Lock()
-	oldest := log.segments[0]
-	log.mutex.Unlock()
-	waitUntil(t, "the oldest segment is indexed", func() bool {
-		log.mutex.Lock()
-		defer log.mutex.Unlock()
-		return oldest.hasIndexFile
-	})
+	oldest := log.waitForOldestSegment()
 	if isRetained, err := log.retainExtent(oldest, 1); !isRetained || err != nil {
 		t.Fatalf("retainExtent=%t, %v, expected true", isRetained, err)
 	}

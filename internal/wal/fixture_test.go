@@ -149,6 +149,15 @@ func (f *fixture) waitForIndexFiles() {
 	})
 }
 
+// waitForOldestSegment returns the oldest segment once the maintenance goroutine has indexed it.
+func (f *fixture) waitForOldestSegment() *segment {
+	f.t.Helper()
+	f.waitForIndexFiles()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.segments[0]
+}
+
 func (f *fixture) requireClose() {
 	f.t.Helper()
 	if err := f.closeLog(); err != nil {
