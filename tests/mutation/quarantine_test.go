@@ -12,6 +12,7 @@ import (
 const (
 	quarantineSource      = "replication/quarantine.go"
 	suffixReviewSource    = "suffix/review.go"
+	unverifiedTermSource  = "cluster/unverified_term.go"
 	quarantineStoreSource = "../quarantine/store.go"
 )
 
@@ -42,6 +43,12 @@ func init() {
 		}},
 		{name: "record no unverified promotion", scenario: "quarantine_after_two_old_disks", patches: []patch{
 			{promotionSource, "if !isVerified {", "if !isVerified && false {"},
+		}},
+		{name: "verify a promotion by the reply of any member", scenario: "quarantine_after_two_old_disks", patches: []patch{
+			{unverifiedTermSource, "s.IsCopyVerified(shard.FindMember(reply.CopyId))", "shard.FindMember(reply.CopyId) != nil"},
+		}},
+		{name: "verify no promotion by a log copy", scenario: "log_copy_proves_suffix_unacknowledged", patches: []patch{
+			{unverifiedTermSource, "return !AwaitsAttachedLogCopy(shard) &&", "return !shard.UsesLogCopies() &&"},
 		}},
 		{name: "evict unproven suffixes", scenario: "quarantine_after_two_old_disks", patches: []patch{
 			{suffixReviewSource, "return h.Class == Routine", "return h.Class != Pending"},

@@ -107,6 +107,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 			c.recordUnsavedAcceptance(acceptance.ShardId)
 		}
 	}
+	c.recordUnprovenTerms(previous, entry)
 	c.checkMarks(entry.delta)
 	c.checkSlowNodes(previous, entry)
 	c.checkDroppedRacks(previous, entry)

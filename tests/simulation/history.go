@@ -34,6 +34,8 @@ type shardHistory struct {
 	// unverifiedPromotionTerm is the last term whose primary was not a verified member, and unverifiedPromotionSeqNo the last
 	// committed one at its start. An old disk, or a copy that recover-cluster has made a member, can hold those entries without a commit record.
 	unverifiedPromotionTerm, unverifiedPromotionSeqNo uint64
+	// unprovenTerm is the last term whose primary was chosen without any verified member, so that it may lack acknowledged writes.
+	unprovenTerm uint64
 	// hadNoReplica marks a shard that may have acknowledged writes without commit records.
 	hadNoReplica bool
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.

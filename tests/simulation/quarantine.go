@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
@@ -74,15 +75,30 @@ func (p *nodeProcess) reviewQuarantine() {
 	p.disk.quarantine = kept
 }
 
-// checkClass verifies that a suffix with a lost write is neither routine nor evictable, and that only an unverified promotion or a
-// recovery makes one unproven.
+// recordUnprovenTerms follows the commit of entry in the state previous.
+func (c *checker) recordUnprovenTerms(previous *cluster.State, entry *consensusEntry) {
+	for i, change := range entry.command.GetChanges() {
+		promotion := change.GetPromote()
+		if promotion == nil || entry.results[i].Error != protocol.AdminError_ADMIN_ERROR_NONE {
+			continue
+		}
+		if !slices.ContainsFunc(promotion.Replies, func(reply *protocol.SealReply) bool {
+			return previous.GetShard(promotion.ShardId).FindMember(reply.CopyId).GetVerifiedIncarnation() == reply.Incarnation
+		}) {
+			c.getHistory(promotion.ShardId).unprovenTerm = c.state.GetShard(promotion.ShardId).GetPrimaryTerm()
+		}
+	}
+}
+
+// checkClass verifies that a suffix with a lost write is neither routine nor evictable, and that only a recovery or a promotion without
+// a verified member makes one unproven.
 func (c *checker) checkClass(saved *suffix.Suffix) {
 	history, shard := c.getHistory(saved.Shard), c.state.GetShard(saved.Shard)
 	if saved.Class == suffix.Pending || shard == nil || c.world.hasForkedControlPlane {
 		return
 	}
-	if saved.Class == suffix.Unproven && history.unverifiedPromotionTerm <= saved.First.Term && history.loss.epoch == 0 && c.state.GetRecoveryID() == 0 {
-		reportViolation("P1", "the suffix of copy %d from %s is unproven, although only verified members have led since", saved.Copy, saved.First)
+	if saved.Class == suffix.Unproven && history.unprovenTerm <= saved.First.Term && history.loss.epoch == 0 && c.state.GetRecoveryID() == 0 {
+		reportViolation("P1", "the suffix of copy %d from %s is unproven, although a verified member has taken part in every later promotion", saved.Copy, saved.First)
 	}
 	c.world.countEvent(classNames[saved.Class] + " suffix")
 	for i := range saved.Entries {

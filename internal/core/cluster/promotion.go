@@ -106,8 +106,7 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	}
 	shard = e.editShard(shard)
 	e.completeHandoff(shard)
-	oldPrimary, candidate := shard.GetPrimary(), shard.FindMember(promotion.CandidateCopyId)
-	isVerified := candidate != nil && e.IsCopyVerified(candidate)
+	oldPrimary, isVerified := shard.GetPrimary(), e.isPromotionVerified(shard, promotion.Replies)
 	followsAttachment := AwaitsAttachedLogCopy(shard)
 	admitBaseCopy(shard, promotion.CandidateCopyId)
 	if followsAttachment {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
@@ -10,6 +11,15 @@ import (
 // VersionOneRound is the cluster version from which a primary acknowledges at the global checkpoint, and a promotion
 // records Shard.unverified_term.
 const VersionOneRound = Version5
+
+// isPromotionVerified reports whether the candidate has every acknowledged write, however many disks are old. A verified member
+// has them all, and CheckPromotion requires any other candidate to reach every reply. The log copy of attachLogCopy
+// is verified only by an operator's command, and proves nothing.
+func (s *State) isPromotionVerified(shard *protocol.Shard, replies []*protocol.SealReply) bool {
+	return !AwaitsAttachedLogCopy(shard) && slices.ContainsFunc(replies, func(reply *protocol.SealReply) bool {
+		return s.IsCopyVerified(shard.FindMember(reply.CopyId))
+	})
+}
 
 // recordUnverifiedTerm follows the start of a term whose primary was chosen on the evidence of restarted disks. Before
 // VersionOneRound every copy marks a write as committed before it is acknowledged, so no unmarked entry is in doubt.
@@ -20,7 +30,7 @@ func (e *editor) recordUnverifiedTerm(shard *protocol.Shard) {
 }
 
 // describeUnmarkedWrites returns why stored may hold acknowledged writes that it has not marked as committed and that intact[0]
-// lacks, or "". A deposed primary's writes are no risk if shard shows that only verified members have led since.
+// lacks, or "". A deposed primary's writes are no risk if shard shows that every promotion since was verified.
 func (s *State) describeUnmarkedWrites(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) string {
 	if !s.HasVersion(VersionOneRound) || len(intact) == 0 || stored.LastTerm < shard.HistoryId {
 		return ""

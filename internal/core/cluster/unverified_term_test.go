@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
 
@@ -15,12 +16,44 @@ func TestOnlyAnUnverifiedPromotionOrARecoveryRecordsItsTerm(t *testing.T) {
 		t.Errorf("unverified_term=%d after a verified promotion, expected 0", term)
 	}
 	f.expectApplied(f.buildRegistration(3, 3))
+	f.expectApplied(f.buildPromotion(3, map[uint64]uint64{1: 5, 2: 5, 3: 5}))
+	if term := f.getShard().UnverifiedTerm; term != 0 {
+		t.Errorf("unverified_term=%d after a promotion with the reply of a verified member, expected 0", term)
+	}
+	f.expectApplied(f.buildRegistration(1, 1))
+	f.expectApplied(f.buildRegistration(3, 3))
 	f.expectApplied(f.buildPromotion(3, map[uint64]uint64{1: 5, 3: 5}))
-	if term := f.getShard().UnverifiedTerm; term != 3 {
-		t.Errorf("unverified_term=%d after an unverified promotion, expected 3", term)
+	if term := f.getShard().UnverifiedTerm; term != 4 {
+		t.Errorf("unverified_term=%d after an unverified promotion, expected 4", term)
 	}
 	if shard := cluster.RecoverState(f.state, buildReports(f.state), 0).State.GetShard(1); shard.UnverifiedTerm != shard.PrimaryTerm {
 		t.Errorf("the recovered shard is {%v}, expected its term to be unverified", shard)
+	}
+}
+
+func TestPromotionOfABaseCopyIsVerifiedOnlyByAVerifiedReply(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		f := newFixture(t, 2)
+		f.expectApplied(f.buildRemoval(3))
+		noop := protocol.LineageElement{Position: protocol.Position{Term: 1, SeqNo: 1}, ID: protocol.NewTermID([]byte("0123456789abcdef"))}
+		f.expectApplied(f.buildShardChange(&protocol.ShardChange{Removals: []protocol.CopyID{2}, LogCopyNodeIds: []protocol.NodeID{4},
+			LogStart: lineage.New(noop, protocol.Position{Term: 1, SeqNo: 10}).EncodeLogStart()}))
+		logCopyID := f.getShard().InSync[2].Id
+		f.expectApplied(f.buildAddition(logCopyID))
+		if f.getShard().FindBaseCopy(2) == nil {
+			t.Fatalf("the shard is {%v}, expected base copy 2", f.getShard())
+		}
+		f.expectRefused(f.buildPromotion(2, map[uint64]uint64{2: 19, logCopyID: 20}), "highest position")
+		lastSeqNos, expectedTerm := map[uint64]uint64{2: 20, logCopyID: 20}, uint64(0)
+		if hasRestarted {
+			f.expectApplied(f.buildRegistration(1, 1))
+			f.expectApplied(f.buildRegistration(4, 4))
+			lastSeqNos[1], expectedTerm = 20, 2
+		}
+		f.expectApplied(f.buildPromotion(2, lastSeqNos))
+		if term := f.getShard().UnverifiedTerm; term != expectedTerm {
+			t.Errorf("hasRestarted=%t: unverified_term=%d, expected %d", hasRestarted, term, expectedTerm)
+		}
 	}
 }
 
