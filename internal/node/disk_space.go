@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"syscall"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
 	"syncset/internal/diskspace"
 )
 
@@ -83,6 +85,7 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
 		report := &protocol.DiskReport{TransientSize: s.engine.GetTransientSize(), Load: meter.buildReport(time.Now(), s.states.GetState(), s.directory.identity.NodeID)}
 		report.PreviousLoad, previousLoad = previousLoad, cmp.Or(report.Load, previousLoad)
+		report.DeletionDelaySeconds = uint32(math.Ceil(replication.GetLivenessCheckDelay(s.options.FailureTimeout).Seconds()))
 		report.CopySizes, report.AvailableSize = s.space.ListIncomingCopies()
 		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {

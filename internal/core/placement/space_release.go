@@ -14,9 +14,11 @@ import (
 const (
 	// settlingReportCount is the number of disk reports before a batch, after which the reports agree with the heartbeats.
 	settlingReportCount = 2
-	// deletionReportCount applies instead while the node has an unlisted copy, which it deletes after a check of 5 s. That
-	// copy can belong to a batch of an earlier leader, or to one from before the disk briefly had space.
-	deletionReportCount = 12
+	// While the node has an unlisted copy, a batch waits for one report per second of its deletion delay, and for deletionMarginReportCount
+	// more. That copy can belong to a batch of an earlier leader, or to one from before the disk briefly had space.
+	deletionMarginReportCount = 7
+	// minDeletionDelaySeconds also applies to a node that reports no delay.
+	minDeletionDelaySeconds = 5
 )
 
 // spaceRelease is the state of a node with a full disk.
@@ -45,6 +47,7 @@ func (p *Planner) updateSpaceRelease(node *nodeEntry) {
 	}
 	maps.DeleteFunc(release.batch, func(id protocol.CopyID, released releasedCopy) bool { return !p.isReleasePending(node, id, released) })
 	if release.idleReportCount++; len(release.batch) == 0 && !p.awaitsDiskReports() {
+		deletionReportCount := max(minDeletionDelaySeconds, int(node.disk.GetDeletionDelaySeconds())) + deletionMarginReportCount
 		switch batch := p.chooseReleasedCopies(node); {
 		case len(batch) == 0:
 			release.idleReportCount = 0 // While other members are down, the node deletes nothing either.

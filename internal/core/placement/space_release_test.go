@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -15,6 +16,8 @@ type fillingModel struct {
 	// storedCopies holds the copies on the disks.
 	storedCopies map[protocol.CopyID]*storedCopy
 	downNodeID   protocol.NodeID
+	// deletionDelaySeconds is the duration of each node's liveness check. The deletion takes one more second.
+	deletionDelaySeconds int
 }
 
 type storedCopy struct {
@@ -23,18 +26,17 @@ type storedCopy struct {
 }
 
 func newFillingModel(t *testing.T, shardCount uint32, capacities ...int64) *fillingModel {
-	m := &fillingModel{diskModel: newDiskModel(t, 3, capacities...), storedCopies: map[protocol.CopyID]*storedCopy{}}
+	m := &fillingModel{diskModel: newDiskModel(t, 3, capacities...), storedCopies: map[protocol.CopyID]*storedCopy{}, deletionDelaySeconds: 5}
 	m.createIndex("scans", shardCount, 2)
 	return m
 }
 
 // runSeconds runs one round of reports, plans and recoveries per second.
 func (m *fillingModel) runSeconds(secondCount int) {
-	const deletionDelay = 6
 	for range secondCount {
 		reports := map[protocol.NodeID]*protocol.DiskReport{}
 		for id, capacity := range m.capacities {
-			reports[id] = &protocol.DiskReport{AvailableSize: capacity, CopySizes: map[protocol.CopyID]int64{}}
+			reports[id] = &protocol.DiskReport{AvailableSize: capacity, CopySizes: map[protocol.CopyID]int64{}, DeletionDelaySeconds: uint32(m.deletionDelaySeconds)}
 		}
 		for shard := range m.state.IterateShards {
 			for _, member := range shard.InSync {
@@ -45,7 +47,7 @@ func (m *fillingModel) runSeconds(secondCount int) {
 			if shard := m.state.GetShard(stored.shardID); shard.FindCopy(id) == nil && !shard.IsCopyKept(id, stored.nodeID) {
 				stored.unlistedReportCount++
 			}
-			if stored.unlistedReportCount <= deletionDelay {
+			if stored.unlistedReportCount <= m.deletionDelaySeconds+1 {
 				reports[stored.nodeID].CopySizes[id] = m.shardSizes[stored.shardID]
 				reports[stored.nodeID].AvailableSize -= m.shardSizes[stored.shardID]
 			}
@@ -147,17 +149,21 @@ func TestInterruptedReleaseTakesNoSecondBatch(t *testing.T) {
 		},
 		"disk that has space for one report": func(m *fillingModel) { m.planner.SetNodeCondition(1, healthyCondition) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			m := newFillingModel(t, 20, 20_000, 100_000, 100_000)
-			m.setShardSizes(func(id protocol.ShardID) int64 { return testCopySize + int64(id) })
-			m.runSeconds(5)
-			m.requireShortShards(18, 19, 20)
-			interruptRelease(m)
-			for range 30 {
-				m.runSeconds(1)
+		// These delays belong to failure timeouts of 600 ms, 2 s and 1 min.
+		for _, deletionDelaySeconds := range []int{5, 16, 480} {
+			t.Run(fmt.Sprintf("%s, deletion after %d s", name, deletionDelaySeconds), func(t *testing.T) {
+				m := newFillingModel(t, 20, 20_000, 100_000, 100_000)
+				m.deletionDelaySeconds = deletionDelaySeconds
+				m.setShardSizes(func(id protocol.ShardID) int64 { return testCopySize + int64(id) })
+				m.runSeconds(5)
 				m.requireShortShards(18, 19, 20)
-			}
-		})
+				interruptRelease(m)
+				for range deletionDelaySeconds + 25 {
+					m.runSeconds(1)
+					m.requireShortShards(18, 19, 20)
+				}
+			})
+		}
 	}
 }
 

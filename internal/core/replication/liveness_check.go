@@ -15,6 +15,11 @@ const (
 	livenessCheckTimeoutCount = 8
 )
 
+// GetLivenessCheckDelay returns the minimum time between the unlisting of a copy and its deletion.
+func GetLivenessCheckDelay(failureTimeout time.Duration) time.Duration {
+	return max(livenessCheckDelay, livenessCheckTimeoutCount*failureTimeout)
+}
+
 // livenessCheck delays the deletion of unlisted copies. A state that permits it can be outdated, as after a pause or a
 // partition, and after an outage of the whole cluster it still shows the members on lost nodes as started. The delay
 // also lets the nodes save a state that unlists the copy, without which a cluster recovery would report it as missing.
@@ -36,8 +41,7 @@ func (c *shardCopy) startLivenessCheck(next *protocol.Shard) {
 	m, previousCount := c.manager, c.startedMemberCount
 	c.startedMemberCount = m.state.CountStartedCopies(next)
 	if c.config == nil || c.isListed || c.startedMemberCount > previousCount {
-		delay := max(livenessCheckDelay, livenessCheckTimeoutCount*m.options.FailureTimeout)
-		m.livenessCheck = append(m.livenessCheck, checkedCopy{copyID: c.id, barrierTime: m.now + delay})
+		m.livenessCheck = append(m.livenessCheck, checkedCopy{copyID: c.id, barrierTime: m.now + GetLivenessCheckDelay(m.options.FailureTimeout)})
 	}
 }
 
