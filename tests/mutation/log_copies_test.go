@@ -45,6 +45,9 @@ func init() {
 		{name: "drop the log copy on the operator's node", scenario: "log_copy_accept_data_loss_on_one_node", patches: []patch{
 			{"cluster/log_copy_recovery.go", "shard.Recovering = []*protocol.Copy{{Id: chosen.Id, NodeId: chosen.NodeId}}", "return"},
 		}},
+		{name: "keep the operator's other candidates after the promotion", scenario: "log_copy_accept_data_loss_unlists_candidates", patches: []patch{
+			{promotionSource, "if followsAttachment {", "if followsAttachment && false {"},
+		}},
 		{name: "seal a log copy without a candidate", scenario: "log_copy_not_sealed_for_empty_rebuild", patches: []patch{
 			{"failover/log_copies.go", "return slices.DeleteFunc(sealable, (*protocol.Copy).GetIsLogCopy)", "return sealable"},
 		}},
