@@ -85,3 +85,38 @@ func TestLogCopyLeavesTheRackOfThePrimaryForASlowNode(t *testing.T) {
 		s.requireSeparateRacks(2 * time.Second)
 	})
 }
+
+// loseAllButASlowNode leaves node 4, which is slow, as the only live node of the second rack.
+func (s *substitutionTest) loseAllButASlowNode() {
+	s.nodes[4].syncDelay = slowSyncDelay
+	s.measureLongestWait(4 * time.Second)
+	s.allowsSharedRack = true
+	for _, index := range []int{1, 7} {
+		s.stopMachine(s.nodes[index].machine, false)
+	}
+}
+
+func TestRebuildPrefersASlowNodeToTheRackOfThePrimary(t *testing.T) {
+	runSubstitutionTest(t, 20*time.Second, func(s *substitutionTest) {
+		s.loseAllButASlowNode()
+		s.measureLongestWait(4 * time.Second)
+		s.requireSeparateRacks(5 * time.Second)
+		s.requireNoLogCopy()
+		s.requireLongestWait(10*time.Second, time.Second) // Primaries above the primary limit move to the slow node.
+		settledVersion := s.checker.state.Version
+		s.requireLongestWait(30*time.Second, 2*slowSyncDelay+fastWriteLatency)
+		if version := s.checker.state.Version; version != settledVersion {
+			t.Errorf("state version=%d after the rebuild delay, expected %d", version, settledVersion)
+		}
+	})
+}
+
+func TestRebuildLeavesASlowNodeWhoseDiskHangs(t *testing.T) {
+	runSubstitutionTest(t, 20*time.Second, func(s *substitutionTest) {
+		s.loseAllButASlowNode()
+		s.stallDisk(s.nodes[4], 300*time.Millisecond, time.Hour)
+		s.measureLongestWait(30 * time.Second)
+		s.requireNoLogCopy()
+		s.requireLongestWait(2*time.Second, fastWriteLatency)
+	})
+}

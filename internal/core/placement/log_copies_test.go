@@ -41,3 +41,24 @@ func TestLogCopyPrefersASlowNodeToTheRackOfThePrimary(t *testing.T) {
 		t.Errorf("nodeIDs=%v, expected node 5", nodeIDs)
 	}
 }
+
+func TestUrgentRebuildPrefersASlowNodeToTheRackOfThePrimary(t *testing.T) {
+	slowCondition := healthyCondition
+	slowCondition.IsSlow = true
+	for name, test := range map[string]struct {
+		condition      placement.NodeCondition
+		expectedNodeID protocol.NodeID
+	}{
+		"slow":             {slowCondition, 5},
+		"slow and stalled": {placement.NodeCondition{IsUp: true, IsSlow: true}, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLostRackFixture(t)
+			f.planner.SetNodeCondition(2, placement.NodeCondition{})
+			f.planner.SetNodeCondition(5, test.condition)
+			if steps := f.buildPlan(false).Placements; len(steps) != 1 || !slices.Equal(steps[0].AddedNodeIds, []protocol.NodeID{test.expectedNodeID}) {
+				t.Errorf("placements=%v, expected a new copy on node %d", steps, test.expectedNodeID)
+			}
+		})
+	}
+}

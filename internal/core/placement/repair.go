@@ -218,16 +218,29 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	query.leavesHeadroom = !p.waitsForFullMember(shard)
 	query.avoidsBackoff = shard.TargetCopyCount == 1
 	target := p.findTarget(query)
-	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
+	if copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
 		return target
 	}
-	// A missing copy goes to a slow node if waiting for the other nodes' recoveries would not help.
-	query.maxIncomingCount = math.MaxInt
-	if p.findTarget(query) != nil {
-		return nil
+	// A missing copy goes to a slow node for a second rack, or if waiting for the other nodes' recoveries would not help.
+	eventualTarget := target
+	if query.maxIncomingCount = math.MaxInt; target == nil {
+		eventualTarget = p.findTarget(query)
+	}
+	if eventualTarget != nil && !p.needsRackOfSlowNode(shard, copies, query, eventualTarget) {
+		return target
 	}
 	query.maxIncomingCount, query.allowsSlowNode = maxIncomingCount, true
 	return p.findTarget(query)
+}
+
+// needsRackOfSlowNode reports whether target, the result of query, is in the only rack with working members, and a slow node in
+// another rack could take the copy. A copy on target would release a log copy on that node, and writes would then reach one rack.
+func (p *Planner) needsRackOfSlowNode(shard *protocol.Shard, copies copySummary, query targetQuery, target *nodeEntry) bool {
+	if shard.MinInSyncCopies < 2 || countDistinctRacks(copies.finalNodes) != 1 || !containsRack(copies.finalNodes, target.record.Rack) {
+		return false
+	}
+	query.allowsSlowNode = true
+	return getRackConflict(p.findTarget(query), query.retainedNodes) < getRackConflict(target, query.retainedNodes)
 }
 
 // allowsRepairInSharedRack is false if the shard lacks only a rack, or the copies of lost racks.
