@@ -251,7 +251,7 @@ A disk or link failed only for some operations, so heartbeats still passed. See 
 - [One slow controller disk prevented every election](slow-controller-disk-prevents-election.md)
 - [While a rack is down, writes keep waiting for a slow disk](slow-disk-beside-lost-rack.md)
 - [A shard whose two complete copies stall waits at each stall (open)](both-complete-copies-stall.md)
-- [A rebuild prefers the primary's rack to a slow node (open)](rebuild-prefers-shared-rack.md)
+- [A rebuild preferred the primary's rack to a slow node](rebuild-prefers-shared-rack.md)
 - [The renewal of log copies exposes writes to a stalling disk (open)](log-copy-renewal-meets-stall.md)
 - [Slow disks turn a controller's replacement into endless elections](slow-disks-block-controller-replacement.md)
 - [A leader with a slow disk stayed the leader, unreported](slow-leader-disk-delays-failover.md)

@@ -30,6 +30,9 @@ The other members must still have space, so no copy leaves when all disks fill t
 
 **Later fixes.** [A test](../tests/recovery-and-full-disks.md) found a needless second batch, a batch that never ended, and a full node whose recovering copies never left.
 
+The first fix of the second batch waited for 12 reports, but the node's check lasts eight failure timeouts. In the model, with timeouts of 2 s and 1 min, all four cases of `TestInterruptedReleaseTakesNoSecondBatch` cost 6 shards a copy instead of 3.
+Each shard still kept two copies, so no write was at risk. The disk report now has the check's duration, and the leader waits for that many reports and 7 more. We did not derive it from the leader's own timeout, which can differ from the node's.
+
 **Limits.** A cluster that is over 90% full rebuilds no third copy, and `status` says so.
 
 **Tests.** `TestRebuildThatFillsARackDoesNotStopWrites` has the sizes and the check of the former script, with a shorter rebuild delay. It and `TestGrowingDataTakesOnlySomeCopiesOffTheOnlyDiskOfARack` need root, and were refused for 20 s without the fix.

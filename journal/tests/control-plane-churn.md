@@ -8,7 +8,7 @@ Most clusters had six or nine nodes in three racks, and `strace` delayed their s
 | Find | Evidence | Result |
 |---|---|---|
 | A promoted base copy kept its log copy in its own rack if the other rack had only slow nodes. The guarantees allow only a few such writes | Three shards stayed in one rack for all 30 s in two runs, and none without the second slow node or with the fix | Fixed: the rack comes first, as for a failed member. `TestLogCopyLeavesTheRackOfThePrimaryForASlowNode` |
-| In the same situation, the rebuild goes to the primary's rack, and releases that log copy | 6 of 12 shards | [Open](../bugs/rebuild-prefers-shared-rack.md) |
+| In the same situation, the rebuild goes to the primary's rack, and releases that log copy | 6 of 12 shards | [Fixed later](../bugs/rebuild-prefers-shared-rack.md) |
 | `status` hid the drain of a slow node, and advised to drain it | That drain waited for a second slow node's `--rebuild-delay` | Fixed. `TestStatusShowsTheDrainOfASlowNode` |
 | `status` said that excluded copies had made no progress for a minute, although they followed the log | Their lag was at its minimum already | Fixed. `TestExcludedCopyIsNoStalledRecovery` |
 

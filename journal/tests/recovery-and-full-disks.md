@@ -54,4 +54,4 @@ after which the script stops without reading the keys. Three repetitions of that
 
 ## Not covered
 
-Power cuts on real processes, TLS, gateways, and copies of more than 20 MB. With a failure timeout above 1.4 s, a node's check before a deletion outlasts the 12 reports, so a leader change can still release a second batch.
+Power cuts on real processes, TLS, gateways, and copies of more than 20 MB. With a failure timeout above 1.4 s, a node's check before a deletion outlasts the 12 reports, so a leader change could still release a second batch. That was [reproduced and fixed later](../bugs/rebuild-fills-the-rest-of-a-zone.md).

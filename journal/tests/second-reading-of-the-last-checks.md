@@ -25,7 +25,7 @@ Copy 3 appears in no later line of the trace. The code also excludes each use of
 | `recover-cluster` | It sees the copy, but `canCatchUpFrom` compares lineages. With no newer copy left, it can choose it, and `checkRecoveredBranch` covers that |
 
 Two controls ran with that seed. Without `recordUnlistedCandidates`, it fails as reported. With the corrected checker and without `shard.Recovering = nil` in `promoteCopy`,
-it fails with the same violation of P2. So the checker still detects a candidate that stays listed. `tests/mutation` has no mutation of that line, and this seed would detect one.
+it fails with the same violation of P2. So the checker still detects a candidate that stays listed. `tests/mutation` had no mutation of that line. It has one now, which the scenario `log_copy_accept_data_loss_unlists_candidates` detects.
 
 The exemption also applies to the promotion after a cluster recovery that attaches a log copy. There it can affect only unlisted survivors of an earlier loss.
 
