@@ -1,15 +1,19 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/diskspace"
 	"syncset/internal/engine"
 	enginestorage "syncset/internal/engine/storage"
 )
@@ -38,5 +42,25 @@ func TestStagedTablesSurviveAnOldStateButNotAFullDisk(t *testing.T) {
 		if stagedSize := opened.GetStagedSizes(copyID).GetTotal(); (stagedSize == 0) != isDiskFull {
 			t.Errorf("isDiskFull=%t: stagedSize=%d, expected zero only on a full disk", isDiskFull, stagedSize)
 		}
+	}
+}
+
+func TestDiskReportHasTheDeletionDelay(t *testing.T) {
+	opened, _, err := engine.Open(engine.Options{Directory: "engine", FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	s := &storage{environment: newEnvironment(ctx, &Options{FailureTimeout: 2100 * time.Millisecond}), engine: opened, directory: &dataDirectory{}}
+	s.space.MeasureUsage = func() diskspace.Usage { return diskspace.Usage{} }
+	var delaySeconds uint32
+	s.sendDiskReports(func(message *protocol.NodeMessage) {
+		delaySeconds = message.DiskReport.DeletionDelaySeconds
+		cancel()
+	})
+	if delaySeconds != 17 {
+		t.Errorf("DeletionDelaySeconds=%d, expected 17 for eight failure timeouts of 2.1 s", delaySeconds)
 	}
 }
