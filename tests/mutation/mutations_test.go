@@ -79,13 +79,13 @@ var mutations = []mutation{
 		{"replication/silent_senders.go", "if isActive {", "if isActive || true {"},
 	}},
 	{name: "drop the writes of a silent sender without marking them forgotten", patches: []patch{
-		{"replication/silent_senders.go", "r.markForgotten(r.silent[:excessCount])", ""},
+		{"replication/silent_senders.go", "r.markForgotten(excess.decodeFrom(0))", "_ = excess"},
 	}},
 	{name: "ignore the writes of a silent sender in a retry", scenario: "retry_after_partition", patches: []patch{
 		{"replication/history.go", "{c.history.silent, ", "{"},
 	}},
 	{name: "transfer a request history without its writes", scenario: "handoff_to_added_copy", patches: []patch{
-		{historyTransferSource, "slices.Concat(prefix.Writes, r.previous)", "r.previous"},
+		{historyTransferSource, "concatWrites(newWriteList(prefix.Writes), r.previous)", "r.previous"},
 	}},
 	{name: "transfer a request history without its forgotten requests", patches: []patch{
 		{historyTransferSource, "r.raiseForgottenNumber(request)", "_ = request"},

@@ -1,6 +1,9 @@
 package protocol
 
-import "cmp"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
 // LoggedWrite is what a retry needs to know about an entry, or about one of its UnloggedResults.
 type LoggedWrite struct {
@@ -34,6 +37,8 @@ type RequestHistory struct {
 const (
 	minEncodedRequestIDSize   = 2
 	minEncodedLoggedWriteSize = 7
+	// MaxEncodedLoggedWriteSize bounds the bytes that LoggedWrite.AppendTo appends.
+	MaxEncodedLoggedWriteSize = 2 + 7*binary.MaxVarintLen64 + binary.MaxVarintLen32
 	// These are set in the operation byte.
 	loggedWriteHasCarrier = 64
 	loggedWriteHasGateway = 128
@@ -45,25 +50,30 @@ func (h *RequestHistory) appendTo(frame []byte) []byte {
 		frame = AppendUvarints(frame, request.Origin, request.Number)
 	}
 	frame = AppendUvarints(frame, uint64(len(h.Writes)))
-	for _, write := range h.Writes {
-		header := byte(write.Operation) | encodeBool(write.Gateway != 0)*loggedWriteHasGateway | encodeBool(write.CarrierSeqNo != 0)*loggedWriteHasCarrier
-		frame = AppendUvarints(append(frame, header),
-			write.Request.Origin, write.Request.Number, write.Position.Term, write.Position.SeqNo, write.Version, uint64(write.Item))
-		if write.Gateway != 0 {
-			frame = AppendUvarints(frame, write.Gateway)
-		}
-		if write.CarrierSeqNo != 0 {
-			frame = AppendUvarints(append(frame, byte(write.Outcome)), write.CarrierSeqNo)
-		}
+	for i := range h.Writes {
+		frame = h.Writes[i].AppendTo(frame)
 	}
 	return frame
+}
+
+// AppendTo appends the encoding that ReadLoggedWrite reads. It contains Request.Number as a uvarint, which a search may rely on.
+func (w *LoggedWrite) AppendTo(buffer []byte) []byte {
+	header := byte(w.Operation) | encodeBool(w.Gateway != 0)*loggedWriteHasGateway | encodeBool(w.CarrierSeqNo != 0)*loggedWriteHasCarrier
+	buffer = AppendUvarints(append(buffer, header), w.Request.Origin, w.Request.Number, w.Position.Term, w.Position.SeqNo, w.Version, uint64(w.Item))
+	if w.Gateway != 0 {
+		buffer = AppendUvarints(buffer, w.Gateway)
+	}
+	if w.CarrierSeqNo != 0 {
+		buffer = AppendUvarints(append(buffer, byte(w.Outcome)), w.CarrierSeqNo)
+	}
+	return buffer
 }
 
 func (d *Decoder) readRequestHistory() *RequestHistory {
 	return &RequestHistory{
 		ThroughSeqNo: d.ReadUvarint(), CompleteSince: d.ReadUvarint(), Dropped: d.readRequestID(),
 		Forgotten: readSlice(d, minEncodedRequestIDSize, (*Decoder).readRequestID),
-		Writes:    readSlice(d, minEncodedLoggedWriteSize, (*Decoder).readLoggedWrite),
+		Writes:    readSlice(d, minEncodedLoggedWriteSize, (*Decoder).ReadLoggedWrite),
 	}
 }
 
@@ -71,7 +81,8 @@ func (d *Decoder) readRequestID() RequestID {
 	return RequestID{Origin: d.ReadUvarint(), Number: d.ReadUvarint()}
 }
 
-func (d *Decoder) readLoggedWrite() LoggedWrite {
+// ReadLoggedWrite reads the encoding of LoggedWrite.AppendTo.
+func (d *Decoder) ReadLoggedWrite() LoggedWrite {
 	header := d.readByte(loggedWriteHasGateway + loggedWriteHasCarrier + int(operationCount))
 	write := LoggedWrite{
 		Operation: Operation(header &^ (loggedWriteHasGateway | loggedWriteHasCarrier)), Request: d.readRequestID(), Position: d.ReadPosition(),

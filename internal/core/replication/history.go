@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -26,11 +27,11 @@ func appendLoggedWrites(writes []protocol.LoggedWrite, entry *protocol.Entry) []
 }
 
 // requestHistory remembers which requests produced a copy's recently applied entries, and knows
-// for which requests that memory is complete. Recording is a slice append; only retries search.
+// for which requests that memory is complete. Recording is an append; only retries search.
 type requestHistory struct {
-	current, previous []protocol.LoggedWrite
+	current, previous writeList
 	// silent has earlier writes, of senders that may have been unable to retry them.
-	silent      []protocol.LoggedWrite
+	silent      writeList
 	silentLimit silentLimit
 	// currentStart is when current was started, and recordTime when it was last extended.
 	currentStart, recordTime time.Duration
@@ -74,80 +75,79 @@ func (r *requestHistory) markVerified(configVersion uint64) {
 }
 
 func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Duration, options *Options) {
-	if length := len(r.current); length >= maxHistoryGenerationLength ||
+	if length := r.current.writeCount; length >= maxHistoryGenerationLength ||
 		(length >= options.HistoryLength && now-r.currentStart >= options.HistoryAge) {
-		r.silentLimit.updateCount(len(r.previous)+length, now, options)
+		r.silentLimit.updateCount(r.previous.writeCount+length, now, options)
 		r.forgetPreviousGeneration(options.HistoryLength)
 		r.currentStart = now
 	}
 	r.recordTime = now
 	r.appendWrites(entries)
 	if now-r.currentStart < options.HistoryAge/2 {
-		r.earlyWriteCount = len(r.current)
+		r.earlyWriteCount = r.current.writeCount
 	}
 }
 
 func (r *requestHistory) appendWrites(entries []protocol.Entry) {
+	writes := make([]protocol.LoggedWrite, 0, 1)
 	for i := range entries {
 		if entries[i].Request.Number != 0 {
-			r.current = appendLoggedWrites(r.current, &entries[i])
+			writes = appendLoggedWrites(writes[:0], &entries[i])
+			for j := range writes {
+				r.current.appendWrite(&writes[j])
+			}
 		}
 	}
 }
 
 func (r *requestHistory) forgetPreviousGeneration(entryCount int) {
-	kept, expired := splitLastEntries(r.previous, entryCount-countEntries(r.current))
+	kept, expired := splitLastEntries(r.previous, entryCount-r.current.entryCount)
 	r.expireWrites(expired)
-	if len(kept) > 0 {
-		r.current = slices.Concat(kept, r.current)
+	if kept.writeCount > 0 {
+		r.current = concatWrites(kept, r.current)
 	}
-	reused := r.previous[:0]
-	if cap(reused) > 4*len(r.current) {
-		reused = nil
-	}
-	r.previous, r.current = r.current, reused
+	r.previous, r.current = r.current, writeList{}
 }
 
 // retainLast keeps the last writeCount writes, and the last writeCount entries.
 func (r *requestHistory) retainLast(writeCount int) {
-	if excessCount := len(r.previous) + len(r.current) - writeCount; excessCount > 0 {
-		writes := slices.Concat(r.previous, r.current)
-		kept, expired := splitLastEntries(writes[:excessCount], writeCount-countEntries(writes[excessCount:]))
-		r.markForgotten(expired)
-		r.previous, r.current = slices.Concat(kept, writes[excessCount:]), nil
+	if excessCount := r.previous.writeCount + r.current.writeCount - writeCount; excessCount > 0 {
+		writes := concatWrites(r.previous, r.current)
+		excess := writes.removeFirst(excessCount)
+		kept, expired := splitLastEntries(excess, writeCount-writes.entryCount)
+		r.markForgotten(expired.decodeFrom(0))
+		r.previous, r.current = concatWrites(kept, writes), writeList{}
 	}
-}
-
-func countEntries(writes []protocol.LoggedWrite) (entryCount int) {
-	for i := range writes {
-		if writes[i].CarrierSeqNo == 0 {
-			entryCount++
-		}
-	}
-	return entryCount
 }
 
 // splitLastEntries returns the last entryCount entries of writes, so that unlogged results displace no entry, and
-// the other writes. It overwrites writes.
-func splitLastEntries(writes []protocol.LoggedWrite, entryCount int) (kept, others []protocol.LoggedWrite) {
-	start := len(writes)
-	for ; start > 0 && len(kept) < entryCount; start-- {
-		if writes[start-1].CarrierSeqNo == 0 {
-			kept = append(kept, writes[start-1])
+// the other writes.
+func splitLastEntries(writes writeList, entryCount int) (kept, others writeList) {
+	if entryCount <= 0 {
+		return writeList{}, writes
+	}
+	for write := range writes.decodeFrom(0) {
+		if write.CarrierSeqNo == 0 && others.entryCount >= writes.entryCount-entryCount {
+			kept.appendWrite(&write)
+		} else {
+			others.appendWrite(&write)
 		}
 	}
-	results := slices.DeleteFunc(writes[start:], func(write protocol.LoggedWrite) bool { return write.CarrierSeqNo == 0 })
-	slices.Reverse(kept)
-	return kept, writes[:start+len(results)]
+	return kept, others
 }
 
-func (r *requestHistory) markForgotten(writes []protocol.LoggedWrite) {
-	var latest protocol.RequestID
-	for i := len(writes) - 1; i >= 0; i-- {
-		if request := writes[i].Request; request.Origin != latest.Origin || request.Number > latest.Number {
-			latest = request
-			r.raiseForgottenNumber(request)
+// markForgotten updates forgotten once for each run of writes with the same origin.
+func (r *requestHistory) markForgotten(writes iter.Seq[protocol.LoggedWrite]) {
+	var highest protocol.RequestID
+	for write := range writes {
+		if highest.Number != 0 && write.Request.Origin != highest.Origin {
+			r.raiseForgottenNumber(highest)
+			highest.Number = 0
 		}
+		highest = protocol.RequestID{Origin: write.Request.Origin, Number: max(highest.Number, write.Request.Number)}
+	}
+	if highest.Number != 0 {
+		r.raiseForgottenNumber(highest)
 	}
 	if len(r.forgotten) > maxForgottenOriginCount {
 		r.dropInactiveOrigins()
@@ -194,12 +194,8 @@ func (r *requestHistory) isCompleteFor(request protocol.RequestID, inDoubtSince 
 // than sender has logged under the same id.
 func (c *shardCopy) findLoggedWrites(sender protocol.NodeID, request protocol.RequestID) []protocol.LoggedWrite {
 	var found []protocol.LoggedWrite
-	for _, generation := range [...][]protocol.LoggedWrite{c.history.silent, c.history.previous, c.history.current} {
-		for i := range generation {
-			if generation[i].Request == request {
-				found = append(found, generation[i])
-			}
-		}
+	for _, generation := range [...]writeList{c.history.silent, c.history.previous, c.history.current} {
+		found = generation.appendMatches(found, request)
 	}
 	unapplied := c.log.getEntriesAfter(c.applied.SeqNo)
 	for i := range unapplied {

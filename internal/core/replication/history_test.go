@@ -1,12 +1,20 @@
 package replication
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"syncset/internal/core/protocol"
 )
+
+// maxTestWriteSize bounds the bytes of a history per write with small numbers, including unused capacity.
+const maxTestWriteSize = 16
+
+func getHistorySize(history *requestHistory) int {
+	return writeBlockSize * (len(history.silent.blocks) + len(history.previous.blocks) + len(history.current.blocks))
+}
 
 // The simulator never has enough origins to reach maxForgottenOriginCount.
 func TestHistoryWithManyOriginsIsBoundedAndNeverFalselyComplete(t *testing.T) {
@@ -65,8 +73,8 @@ func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 				t.Fatalf("request %d has isComplete=%t and isFound=%t after %s, expected %t", number, isComplete, isFound, f.now, expected)
 			}
 		}
-		if capacity := cap(c.history.current) + cap(c.history.previous); capacity > 2*step.expectedCount {
-			t.Fatalf("history has capacity=%d after %s, expected at most %d", capacity, f.now, 2*step.expectedCount)
+		if size := getHistorySize(&c.history); size > maxTestWriteSize*step.expectedCount {
+			t.Fatalf("history has %d bytes after %s, expected at most %d", size, f.now, maxTestWriteSize*step.expectedCount)
 		}
 	}
 }
@@ -106,7 +114,7 @@ func TestUnloggedResultsDisplaceNoEntry(t *testing.T) {
 	newCopy := &shardCopy{history: newRequestHistory(requestCount, 0)}
 	newCopy.history.importPrefix(c.exportHistory(requestCount), 0)
 	for name, c := range map[string]*shardCopy{"old copy": c, "new copy": newCopy} {
-		if length := len(c.history.previous) + len(c.history.current); length > 3*options.HistoryLength+2*resultCount {
+		if length := c.history.previous.writeCount + c.history.current.writeCount; length > 3*options.HistoryLength+2*resultCount {
 			t.Errorf("%s: history has length=%d, expected the results of only the last requests", name, length)
 		}
 		for number := uint64(1); number <= requestCount; number++ {
@@ -118,4 +126,33 @@ func TestUnloggedResultsDisplaceNoEntry(t *testing.T) {
 			}
 		}
 	}
+}
+
+func getLiveHeapSize() int {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// Each history ends at its largest length: two full generations, and as many writes of silent senders.
+func TestHistoriesOfManyCopiesTakeLessThanAQuarterOfTheDefaultBudget(t *testing.T) {
+	const copyCount, sampleCount, maxSize = 3000, 100, 256 << 20
+	options, initialSize := NewDefaultOptions(), getLiveHeapSize()
+	histories := make([]requestHistory, sampleCount)
+	for copyIndex := range histories {
+		for index := range uint64(6 * options.HistoryLength) {
+			entry := newTypicalEntry(index, 1000+index/uint64(options.HistoryLength))
+			histories[copyIndex].recordEntries([]protocol.Entry{entry}, time.Duration(index)*30*time.Millisecond, &options)
+		}
+	}
+	if size := (getLiveHeapSize() - initialSize) * copyCount / sampleCount; size > maxSize {
+		t.Errorf("the histories of %d copies take %d MiB, expected at most %d", copyCount, size>>20, maxSize>>20)
+	}
+	runtime.KeepAlive(histories)
+}
+
+// newTypicalEntry returns a single write to a shard with 100 million entries, from a node that has sent a billion batches.
+func newTypicalEntry(index, origin uint64) protocol.Entry {
+	return protocol.Entry{Request: protocol.RequestID{Origin: origin, Number: 1e9 + index}, Position: protocol.Position{Term: 3, SeqNo: 1e8 + index}, Version: 1}
 }

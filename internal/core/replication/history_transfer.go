@@ -28,12 +28,19 @@ func (f *follower) sendDueHistory() {
 func (c *shardCopy) exportHistory(throughSeqNo uint64) *protocol.RequestHistory {
 	prefix := c.history
 	prefix.forgotten = maps.Clone(prefix.forgotten)
-	prefix.previous, prefix.current = nil, slices.Concat(prefix.silent, prefix.previous, prefix.current)
+	prefix.current = concatWrites(prefix.silent, prefix.previous, prefix.current)
 	prefix.appendWrites(c.log.getEntriesAfter(c.applied.SeqNo))
-	prefix.current = slices.DeleteFunc(prefix.current, func(write protocol.LoggedWrite) bool { return write.GetEntrySeqNo() > throughSeqNo })
+	writes := prefix.current
+	prefix.previous, prefix.current = writeList{}, writeList{}
+	for write := range writes.decodeFrom(0) {
+		if write.GetEntrySeqNo() <= throughSeqNo {
+			prefix.current.appendWrite(&write)
+		}
+	}
 	prefix.retainLast(c.manager.options.HistoryLength)
+	writes = concatWrites(prefix.previous, prefix.current)
 	exported := &protocol.RequestHistory{
-		ThroughSeqNo: throughSeqNo, CompleteSince: prefix.completeSince, Dropped: prefix.dropped, Writes: slices.Concat(prefix.previous, prefix.current),
+		ThroughSeqNo: throughSeqNo, CompleteSince: prefix.completeSince, Dropped: prefix.dropped, Writes: slices.Collect(writes.decodeFrom(0)),
 	}
 	for _, origin := range slices.Sorted(maps.Keys(prefix.forgotten)) {
 		exported.Forgotten = append(exported.Forgotten, protocol.RequestID{Origin: origin, Number: prefix.forgotten[origin].number})
@@ -51,7 +58,7 @@ func (r *requestHistory) importPrefix(prefix *protocol.RequestHistory, now time.
 	if prefix.CompleteSince == 0 || r.completeSince != 0 && r.completeSince <= prefix.CompleteSince {
 		return
 	}
-	r.completeSince, r.previous = prefix.CompleteSince, slices.Concat(prefix.Writes, r.previous)
+	r.completeSince, r.previous = prefix.CompleteSince, concatWrites(newWriteList(prefix.Writes), r.previous)
 	r.currentStart = now // The imported writes may be recent, so they get a whole HistoryAge.
 	// An origin that only this copy lists may be among those that the primary has dropped.
 	for origin, request := range r.forgotten {

@@ -50,7 +50,7 @@ func (m *CopyManager) shrinkIdleHistories() {
 		}
 		if r.idleness.settledScanCount >= minSettledScanCount || m.now-max(r.recordTime, r.currentStart) >= maxIdleAgeCount*m.options.HistoryAge {
 			r.shrink(m.options.HistoryLength)
-		} else if max(len(r.previous)+len(r.current), len(r.silent)) > m.options.HistoryLength && scan.barrierID == 0 && m.state != nil {
+		} else if max(r.previous.writeCount+r.current.writeCount, r.silent.writeCount) > m.options.HistoryLength && scan.barrierID == 0 && m.state != nil {
 			scan.barrierID = m.GetNextBarrierID()
 			m.RequestBarrier()
 		}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -11,7 +10,7 @@ import (
 // So a history keeps the writes of a sender that has logged nothing recently, and forgets those of the others first.
 
 const (
-	// maxSilentLength bounds the writes of silent senders in one history, to about 5 MiB.
+	// maxSilentLength bounds the writes of silent senders in one history, to about 1 MiB.
 	maxSilentLength = 1 << 16
 	// silentLimitAgeCount, times HistoryAge, is how long a silentLimit outlasts the generations that it was taken from.
 	silentLimitAgeCount = 30
@@ -31,35 +30,33 @@ func (l *silentLimit) updateCount(writeCount int, now time.Duration, options *Op
 }
 
 // expireWrites forgets writes, except the last silentLimit of all senders that have no write in the newer half
-// of the current generation, by count and by time. It overwrites writes.
-func (r *requestHistory) expireWrites(writes []protocol.LoggedWrite) {
-	activeOrigins, previousOrigin := make(map[uint64]bool, min(len(r.forgotten), len(r.current)/2)), uint64(0)
-	for i := max(len(r.current)/2, min(r.earlyWriteCount, maxSilentLength)); i < len(r.current); i++ {
-		if origin := r.current[i].Request.Origin; origin != previousOrigin {
+// of the current generation, by count and by time.
+func (r *requestHistory) expireWrites(writes writeList) {
+	activeOrigins, previousOrigin := make(map[uint64]bool, min(len(r.forgotten), r.current.writeCount/2)), uint64(0)
+	for write := range r.current.decodeFrom(max(r.current.writeCount/2, min(r.earlyWriteCount, maxSilentLength))) {
+		if origin := write.Request.Origin; origin != previousOrigin {
 			activeOrigins[origin], previousOrigin = true, origin
 		}
 	}
-	forgotten, isActive := writes[:0], true
-	for i := range writes {
-		if origin := writes[i].Request.Origin; origin != previousOrigin {
-			isActive, previousOrigin = activeOrigins[origin], origin
+	r.markForgotten(func(yield func(protocol.LoggedWrite) bool) {
+		isActive := true
+		for write := range writes.decodeFrom(0) {
+			if origin := write.Request.Origin; origin != previousOrigin {
+				isActive, previousOrigin = activeOrigins[origin], origin
+			}
+			if isActive {
+				yield(write) // markForgotten never ends its loop early.
+			} else {
+				r.silent.appendWrite(&write)
+			}
 		}
-		if isActive {
-			forgotten = append(forgotten, writes[i])
-		} else {
-			r.silent = append(r.silent, writes[i])
-		}
-	}
-	r.markForgotten(forgotten)
+	})
 	r.retainLastSilent(r.silentLimit.writeCount)
 }
 
 func (r *requestHistory) retainLastSilent(maxSilentCount int) {
-	if excessCount := len(r.silent) - maxSilentCount; excessCount > 0 {
-		r.markForgotten(r.silent[:excessCount])
-		r.silent = dropFirst(r.silent, excessCount)
-	}
-	if cap(r.silent) > 2*maxSilentCount {
-		r.silent = slices.Clone(r.silent)
+	if excessCount := r.silent.writeCount - maxSilentCount; excessCount > 0 {
+		excess := r.silent.removeFirst(excessCount)
+		r.markForgotten(excess.decodeFrom(0))
 	}
 }

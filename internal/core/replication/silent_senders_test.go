@@ -41,7 +41,7 @@ func TestIdleHistoryReleasesTheWritesOfSilentSenders(t *testing.T) {
 		entries := slices.Repeat([]protocol.Entry{{Request: protocol.RequestID{Origin: origin + 1, Number: 1}}}, 5*options.HistoryLength)
 		history.recordEntries(entries, time.Duration(origin)*options.HistoryAge, &options)
 	}
-	if history.shrink(options.HistoryLength); cap(history.silent) > 2*options.HistoryLength || history.isCompleteFor(protocol.RequestID{Origin: 1, Number: 1}, 1) {
-		t.Errorf("silent has the capacity %d, expected at most %d and an incomplete first request", cap(history.silent), 2*options.HistoryLength)
+	if history.shrink(options.HistoryLength); getHistorySize(&history) > 2*maxTestWriteSize*options.HistoryLength || history.isCompleteFor(protocol.RequestID{Origin: 1, Number: 1}, 1) {
+		t.Errorf("history has %d bytes, expected at most %d and an incomplete first request", getHistorySize(&history), 2*maxTestWriteSize*options.HistoryLength)
 	}
 }
