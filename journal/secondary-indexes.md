@@ -100,7 +100,7 @@ That is the probable cause. It now repeats only the refused items.
 Its fill slowed from 222,000 writes/s to a mean of 47,000, at 444 µs each. The processes then kept 22 cores busy for the remaining 90 s, single writes had a p99 of 0.5 s, and the searches one of 12 and 32 s.
 
 One node with 3,000 copies and that budget showed the cause. Its heap grew to 1.1 GB against a limit of 0.93 GB, so the collector ran continuously. `requestHistory` had 517 MB of it.
-It keeps a record of every recent write, and only its length for each copy is bounded, not its total. That is [an open bug](bugs/request-histories-exceed-budget.md). It probably also explains the three fills that failed above.
+It keeps a record of every recent write of each copy. [The records now take a sixth of that](bugs/request-histories-exceed-budget.md). Their size probably also explains the three fills that failed above.
 
 The newest scans missed 100 ms only in the run directly after the fill. In a local profile, half of a node's time went to scans of runs' postings, probably to count the first 10,000 matches. That was not changed.
 

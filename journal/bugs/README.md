@@ -367,7 +367,7 @@ The cost of a request was not proportional to the size that was charged for it. 
 - [A long pattern list ignored the timeout](pattern-list-ignores-timeout.md)
 - [Waiting requests kept uncharged pooled buffers](pooled-buffers-exceed-budget.md)
 - [Long targets took memory outside their budget](refused-long-targets-exceed-budget.md)
-- [The request histories of thousands of copies exceed the memory budget](request-histories-exceed-budget.md)
+- [The request histories of thousands of copies exceeded the memory budget](request-histories-exceed-budget.md)
 - [Parsed arrays were not charged to the budget](request-parsing-oom.md)
 - [A valid scroll request got 400 after it had waited for memory](scroll-400-under-memory-pressure.md)
 - [A forbidden request of 0.9 MB exhausted the memory](settings-expansion-oom.md)
