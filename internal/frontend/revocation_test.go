@@ -22,7 +22,11 @@ type laggingBackend struct {
 }
 
 func (b *laggingBackend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID) (uint64, error) {
-	version := b.GetState().Version
+	state := b.GetState()
+	if state == nil { // A readiness check's queries can outlive its request, and so run after SetKnownState(nil).
+		return 0, service.ErrNotReady
+	}
+	version := state.Version
 	if node != b.laggingNode {
 		return version, nil
 	}
