@@ -220,7 +220,7 @@ func TestWaitingCreationProceduresKeepLaterWrites(t *testing.T) {
 	}
 }
 
-// This follows the paragraph on diverged histories under "Lost controller majority" in docs/runbook.md.
+// This follows steps 3 to 5 of "Recover the cluster", for diverged copies, in docs/runbook.md.
 func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	f := startFixture(t, devcluster.Options{NodeCount: 4, RackCount: 4, ControllerCount: 1}, 1, 3)
