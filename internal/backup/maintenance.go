@@ -38,6 +38,7 @@ func (s *Service) addRepositoryJobs(jobs jobSet, state *cluster.State) {
 			jobs[jobKey{name: "cleanup " + key}] = job.runCleanups
 		}
 		for _, policy := range definition.Policies {
+			jobs[jobKey{name: "abandoned runs " + policy.Name + " " + key, revision: policy.Revision}] = policyJob{s, job.location, policy}.runAbandonmentCheck
 			if policy.IsEnabled && definition.FindPolicyTask(policy.Name) == nil {
 				jobs[jobKey{name: "policy " + policy.Name + " " + key, revision: policy.Revision}] = policyJob{s, job.location, policy}.runPolicy
 			}

@@ -11,7 +11,6 @@ import (
 
 	"syncset/internal/backup/repository"
 	"syncset/internal/backup/schedule"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 	"syncset/internal/timeutil"
@@ -22,8 +21,6 @@ const (
 	clockCheckInterval = time.Second
 	// metadataTimeout bounds the start of a scheduled snapshot, and a listing.
 	metadataTimeout = 10 * time.Minute
-	// abandonmentTimeout bounds the deletion of an abandoned run, which can delay the node's stop.
-	abandonmentTimeout = 5 * time.Second
 )
 
 // policyJob starts the next run of a policy. That changes the policy's revision, which ends the job.
@@ -58,7 +55,8 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	nextTime, _ := definition.ComputeNextTime(now) // ComputeStartTime has validated the expression.
 	snapshot := &service.Backup{
 		Name:      j.policy.Name + now.UTC().Format("-2006-01-02t15.04.05-") + strings.ToLower(rand.Text()[:8]),
-		StartTime: now, IncludesGlobalState: definition.IncludesGlobalState, UserMetadata: definition.UserMetadata, PolicyID: definition.ID,
+		StartTime: now, IncludesGlobalState: definition.IncludesGlobalState, UserMetadata: definition.UserMetadata,
+		PolicyID: definition.ID, PolicyRevision: j.policy.Revision,
 	}
 	commitRun := func(change *protocol.SnapshotChange) error {
 		change.ExpectedPolicyRevision, change.NextTimeMs = j.policy.Revision, nextTime.UnixMilli()
@@ -80,39 +78,6 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	if err != nil && !j.deleteAbandonedRun(ctx, snapshot.ID) && task.Failure != "" {
 		j.Logger.Error("scheduled snapshot did not start", "policy", j.policy.Name, "snapshot", snapshot.Name, "error", err)
 	}
-}
-
-// deleteAbandonedRun deletes the start record of a run that the control plane has not recorded and never will, because
-// the policy has changed or another coordinator has started it. The record would be listed as a failed snapshot.
-func (j policyJob) deleteAbandonedRun(ctx context.Context, snapshotID string) (isDeleted bool) {
-	if snapshotID == "" {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonmentTimeout)
-	defer cancel()
-	isAbandoned := false
-	service.WaitForState(ctx, j.Node, func(state *cluster.State) bool {
-		_, policy := state.FindSnapshotPolicy(j.policy.Name)
-		hasNewRevision := policy.GetRevision() != j.policy.Revision
-		isAbandoned = hasNewRevision && !state.IsSnapshotRunning(snapshotID) && state.Repositories[j.definition.Name].FindEndedTask(snapshotID) == nil
-		return hasNewRevision
-	})
-	if !isAbandoned {
-		return false
-	}
-	err := j.useRepository(j.definition, func(r *repository.Repository) error {
-		// The state forgets a task that has ended, but a complete snapshot has stored its result before that.
-		if snapshot, err := r.FindSnapshot(ctx, snapshotID); err != nil || snapshot == nil || snapshot.Result != nil {
-			return err
-		}
-		isDeleted = true
-		return r.DeleteSnapshot(ctx, snapshotID)
-	})
-	if isDeleted = isDeleted && err == nil; isDeleted {
-		// The record may have kept the files of a deleted parent. Any later cleanup frees them too.
-		_ = j.sendRequest(ctx, j.definition.NewSnapshotChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_RequestCleanup{RequestCleanup: true}}))
-	}
-	return isDeleted
 }
 
 // startScheduledSnapshot leaves out the indices that are being restored, so that they block no backup of the others.

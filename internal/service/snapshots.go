@@ -70,6 +70,8 @@ type Backup struct {
 	UserMetadata string
 	// PolicyID is the ID in the definition of the policy that took the snapshot.
 	PolicyID string `json:",omitempty"`
+	// PolicyRevision is the only revision of that policy at which the control plane accepts the snapshot's task. Release 0.4.0 omits it.
+	PolicyRevision uint64 `json:",omitempty"`
 	// Result is nil while the snapshot runs, and after an interruption.
 	Result    *SnapshotResult `json:",omitempty"`
 	IsCorrupt bool            `json:",omitempty"`

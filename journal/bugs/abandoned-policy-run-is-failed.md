@@ -10,7 +10,7 @@ and only if the repository has no result. The same steps then left no such snaps
 
 **Not chosen.** Hiding those runs, and letting the coordinator delete them, caused three further bugs in that work.
 
-**Remaining.** If the node crashes or is cut off at that moment, the run is listed as interrupted, which it was. The policy deletes it after its next complete snapshot.
+**Remaining.** A crash at that moment needed [a later fix](crash-leaves-failed-snapshot.md).
 
 **Test.** `TestPolicyDeletesOnlyAnAbandonedRun` fails without the fix.
 

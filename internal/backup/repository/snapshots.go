@@ -83,6 +83,21 @@ func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service
 	return slices.DeleteFunc(snapshots, func(snapshot *service.Backup) bool { return snapshot.Name != name }), err
 }
 
+// ListUnfinishedSnapshots returns the snapshots that have no result record, and reads no other's records.
+func (r *Repository) ListUnfinishedSnapshots(ctx context.Context) ([]*service.Backup, error) {
+	records, err := r.listRecords(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range records.listLiveIDs() {
+		if records.hasRecord(id, resultSuffix) {
+			delete(records, id+startSuffix)
+			delete(records, id+resultSuffix)
+		}
+	}
+	return r.readListedSnapshots(ctx, records)
+}
+
 // FindSnapshot returns nil for a deleted snapshot, and an error for one that was never started here.
 func (r *Repository) FindSnapshot(ctx context.Context, id string) (*service.Backup, error) {
 	records, err := r.findLiveRecords(ctx, id)

@@ -89,6 +89,11 @@ func listProtectedIDs(state *cluster.State, snapshots []*service.Backup) map[str
 	return isProtected
 }
 
+// HasTaken reports whether the policy policyName has started snapshot in the cluster of state.
+func (d *Definition) HasTaken(state *cluster.State, policyName string, snapshot *service.Backup) bool {
+	return snapshot.ClusterID == state.ClusterID && gjson.Get(snapshot.UserMetadata, PolicyKey).Str == policyName && snapshot.PolicyID == d.ID
+}
+
 // ListExpiredIDs returns the snapshots that the policy policyName deletes, of a repository's snapshots in order of age,
 // oldest first. These are only snapshots that it took in this cluster. Whatever the conditions, it keeps its newest
 // complete snapshot, and those of listProtectedIDs.
@@ -98,8 +103,7 @@ func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, sna
 	isProtected := listProtectedIDs(state, snapshots)
 	completeCount, failedCount, extraCount := 0, 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {
-		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || snapshot.PolicyID != d.ID ||
-			state.IsSnapshotRunning(snapshot.ID) {
+		if !d.HasTaken(state, policyName, snapshot) || state.IsSnapshotRunning(snapshot.ID) {
 			continue
 		}
 		var isExpired bool
