@@ -420,7 +420,7 @@ The shards are small, so most log copies last only briefly, and a rebuild could 
 
 No run lost a write or returned a wrong answer.
 
-1. [A second `recover-cluster` asks for `--accept-data-loss`](bugs/second-recovery-asks-for-data-loss.md) (seed 706). It is open. That run ended without its final reads, and its other checks had no violation.
+1. [A second `recover-cluster` asks for `--accept-data-loss`](bugs/second-recovery-asks-for-data-loss.md) (seed 706). It has been fixed since. That run ended without its final reads, and its other checks had no violation.
 2. The new flag `-secure` of `TestChaosOnBothSites` gives the replicators a gateway among their URLs, although the manual requires nodes to replicate users. With seed 3 a replicator reached it and exited, which failed the test.
    That was the test's error. With `-secure`, `startChaosSite` now leaves the gateways out of its client, and the seed passed with that change.
    The replicator accepts such a list at its start, and stops only when it first asks the gateway.

@@ -50,6 +50,9 @@ func init() {
 		{name: "verify no promotion by a log copy", scenario: "log_copy_proves_suffix_unacknowledged", patches: []patch{
 			{unverifiedTermSource, "return !AwaitsAttachedLogCopy(shard) &&", "return !shard.UsesLogCopies() &&"},
 		}},
+		{name: "prove a write uncommitted by its own term", scenario: "recovery_names_lost_unmarked_write", patches: []patch{
+			{unverifiedTermSource, "earlier.LastTerm <= stored.LastTerm", "earlier.LastTerm < stored.LastTerm"},
+		}},
 		{name: "evict unproven suffixes", scenario: "quarantine_after_two_old_disks", patches: []patch{
 			{suffixReviewSource, "return h.Class == Routine", "return h.Class != Pending"},
 		}},

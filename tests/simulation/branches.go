@@ -272,6 +272,9 @@ func (c *checker) checkRecoveredBranch(recovered *cluster.State, shard *protocol
 	for _, n := range c.world.nodes {
 		for _, report := range collection.reports[n.disk.nodeID].GetCopies() {
 			log := collection.logs[qualifiedCopyID{report.CopyId, n.disk.nodeID}]
+			if report.ShardId == shard.Id && len(risks) == 0 {
+				c.checkUnnamedCopy(report, log, chosen)
+			}
 			if report.ShardId != shard.Id || chosen.last.startsWith(log.lastWrite) {
 				continue
 			}

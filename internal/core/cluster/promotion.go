@@ -114,7 +114,7 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	}
 	e.startTerm(shard, shard.FindMember(promotion.CandidateCopyId))
 	if !isVerified {
-		e.recordUnverifiedTerm(shard)
+		e.recordUnverifiedTerm(shard, shard.PrimaryTerm-1)
 	}
 	if oldPrimary.IsDamaged {
 		e.rebuildCopy(shard, oldPrimary.Id)

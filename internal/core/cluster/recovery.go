@@ -153,6 +153,7 @@ func (e *editor) recoverShard(saved, shard *protocol.Shard, copies []reportedCop
 		} else {
 			e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
 		}
+		e.recordUnverifiedTerm(shard, saved.ResolveHandoff().GetPrimaryTerm())
 	} else if slices.ContainsFunc(copies, reportedCopy.isLogCopy) {
 		e.editShard(shard).LastKeptCopyId = e.lastCopyID
 	}
@@ -202,7 +203,6 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 	}
 	primary := shard.InSync[0]
 	e.startTerm(shard, primary)
-	e.recordUnverifiedTerm(shard)
 	e.deferSoleVerification(shard, intact[0].node.SavedIncarnation)
 	e.setShard(shard.Id, shard)
 }

@@ -86,3 +86,57 @@ func TestRecoveryReportsUnmarkedWritesUnlessOnlyVerifiedMembersHaveLedSince(t *t
 		}
 	}
 }
+
+// Copy 1 ends with the unmarked writes 9 and 10 of term 1. The others have started each of laterTerms, the first at seq_no 9.
+func TestRecoveryProvesUnmarkedWritesAcrossUnverifiedTerms(t *testing.T) {
+	for name, test := range map[string]struct {
+		ranges         [][2]uint64
+		unverifiedTerm uint64
+		laterTerms     []uint64
+		isReported     bool
+	}{
+		"verified term first":           {[][2]uint64{{0, 2}}, 3, []uint64{2, 3}, false},
+		"two recoveries":                {[][2]uint64{{1, 2}, {100, 100}}, 200, []uint64{2, 100, 200}, false},
+		"unverified term first":         {[][2]uint64{{0, 1}, {2, 3}}, 4, []uint64{2, 3, 4}, true},
+		"log lacks a range's last term": {[][2]uint64{{0, 3}}, 4, []uint64{2, 4}, true},
+		"log lacks a later range":       {[][2]uint64{{0, 2}, {3, 3}}, 4, []uint64{2, 4}, true},
+		"unsaved term":                  {[][2]uint64{{0, 2}}, 100, []uint64{2, 3, 100}, true},
+		"discarded range":               {[][2]uint64{{3, 4}}, 5, []uint64{2, 3, 4, 5}, true},
+	} {
+		base := newFixture(t, 2).state
+		shard := base.GetShard(1)
+		shard.PrimaryTerm, shard.UnverifiedTerm = test.unverifiedTerm, test.unverifiedTerm
+		for _, terms := range test.ranges {
+			shard.EarlierTermRanges = append(shard.EarlierTermRanges, &protocol.TermRange{FirstTerm: terms[0], LastTerm: terms[1]})
+		}
+		reports := buildReports(base)
+		for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
+			report := reports[nodeID].Copies[0]
+			report.LastTerm, report.LastSeqNo, report.CommittedSeqNo, report.TermStarts = 1, 10, 8, []*protocol.TermStart{{Term: 1, SeqNo: 1}}
+			if nodeID == 1 {
+				report.UnmarkedWriteSeqNo = 10
+				continue
+			}
+			for index, term := range test.laterTerms {
+				report.LastTerm, report.LastSeqNo = term, uint64(9+index)
+				report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: term, SeqNo: report.LastSeqNo})
+			}
+		}
+		risks := cluster.RecoverState(base, reports, 0).Risks
+		if isReported := strings.Contains(strings.Join(risks, "\n"), "node1 has writes from seq_no 9 through 10"); isReported != test.isReported || !isReported && len(risks) > 0 {
+			t.Errorf("%s: risks=%q, expected isReported=%t", name, risks, test.isReported)
+		}
+	}
+}
+
+func TestShardKeepsTheLatestTermRanges(t *testing.T) {
+	f := newFixture(t, 2)
+	for range 6 {
+		f.expectApplied(f.buildRegistration(1, 1))
+		f.expectApplied(f.buildRegistration(2, 2))
+		f.expectApplied(f.buildPromotion(1, map[uint64]uint64{1: 5, 2: 5}))
+	}
+	if ranges := f.getShard().EarlierTermRanges; len(ranges) != 4 || ranges[0].FirstTerm != 3 || ranges[3].LastTerm != 6 {
+		t.Errorf("earlier_term_ranges=%v, expected one for each of the terms 3 through 6", ranges)
+	}
+}

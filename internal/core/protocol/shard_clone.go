@@ -13,15 +13,15 @@ func (s *Shard) Clone() *Shard {
 		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
 		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
 		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring, DiscardCount: s.DiscardCount,
-		UnverifiedTerm: s.UnverifiedTerm, Departures: cloneDepartures(s.Departures), SnapshotTerm: s.SnapshotTerm, SnapshotSeqNo: s.SnapshotSeqNo,
-		LogStart: bytes.Clone(s.LogStart), BaseCopies: cloneCopies(s.BaseCopies),
+		UnverifiedTerm: s.UnverifiedTerm, Departures: cloneMessages(s.Departures), SnapshotTerm: s.SnapshotTerm, SnapshotSeqNo: s.SnapshotSeqNo,
+		LogStart: bytes.Clone(s.LogStart), BaseCopies: cloneCopies(s.BaseCopies), EarlierTermRanges: cloneMessages(s.EarlierTermRanges),
 		RestoredTerm: s.RestoredTerm, RestoredSeqNo: s.RestoredSeqNo, RestoredHistoryNumber: s.RestoredHistoryNumber, unknownFields: bytes.Clone(s.unknownFields),
 	}
 }
 
-func cloneDepartures(departures []*Departure) (clones []*Departure) {
-	for _, departure := range departures {
-		clones = append(clones, proto.CloneOf(departure))
+func cloneMessages[M proto.Message](messages []M) (clones []M) {
+	for _, message := range messages {
+		clones = append(clones, proto.CloneOf(message))
 	}
 	return clones
 }
