@@ -57,8 +57,7 @@ A rebuild of a shard that lacks a copy now keeps half of `--recovery-rate`, what
 **The log grew meanwhile.** Each transfer pinned the primary's log when it was requested, although it captures the copy only when its turn comes. So nothing was trimmed from the node's return until its last transfer.
 After 50 s the live nodes' logs exceeded their retention, and filled new segments at 90 MB/s, which raised the p99 to 237 ms. A rebuild of hours would have filled the disk with log. The pin now starts with the transfer. No run of the slice has that fix yet.
 
-**What remains.** The target reads every table that it keeps, to check its hash. That was twice the received bytes here, and on a full node it is the whole disk.
-Leaving the check to the scrub would be as safe as a catch-up from the log, but less safe than today, so it stays.
+**What remained.** The target read every table that it kept, to check its hash. That was twice the received bytes here, and on a full node it is the whole disk. It was [fixed later](bugs/returning-node-reads-all-tables.md).
 
 ## The return of the primaries
 

@@ -24,7 +24,7 @@ The primary replaces such a copy by an empty one under a new id, and the node ke
 
 We feared that the paced deletion of the outdated copy would truncate the shared files. It truncates only a file without links, and a table is linked only while its version is held.
 
-The target reads each linked table to check its hash. A bad one fails that attempt, and the copy then links nothing more, since it would otherwise link the same file on each attempt. A damaged copy is not linked at all.
+With [one exception](#which-links-need-no-check), the target reads each linked table to check its hash. A bad one fails that attempt, and the copy then links nothing more, since it would otherwise link the same file on each attempt. A damaged copy is not linked at all.
 
 With real processes, a node that missed 9% of a copy of 17.8 MB received 2.03 MB, or 11%. Partitions were 1 MiB. [A later test](tests/rebuilds.md) measured copies of 300 MB, also with overwrites.
 
@@ -60,6 +60,24 @@ These are single runs on real processes, with 10,000 documents of 8 KB, copies o
 The first runs of the last row proved nothing: with equal budgets and one client, all copies flush and clean at the same entries, and their files are likely equal. With different budgets, 13 to 35% of the bytes differed.
 A new primary still repeats the interrupted run if its own differs. The largest file there was 11% of the copy, and a copy without a closed partition can be one run.
 
+## Which links need no check
+
+Checking every link made [a return as slow as reading the whole disk](bugs/returning-node-reads-all-tables.md). A catch-up from the log checks nothing, so a rebuild in its stead need not either.
+The difficulty is the next rebuild. If the new copy turns out to be damaged, the outdated one still has the same file, and no damage flag.
+
+| Option | Result |
+|---|---|
+| Trust every copy without a damage flag | Wrong. On real processes, a third copy linked the file for which the second had been replaced |
+| Also mark the copies that share a table with a damaged one | Rejected without a prototype. The flusher commits the flag, so a crash can lose it after the control plane has replaced the copy. An intact copy that `salvage` needs could also be marked |
+| Trust only the node's newest copy of the shard | Rejected without a prototype. It has the same crash, and a lack of space can delete the damaged copy before the outdated one |
+| Skip the tables that the scrub has checked recently | Rejected without a prototype. It needs a durable record per table, and the scrub takes two weeks |
+| The cluster state names the copy that a new one replaces | Not built. It would outlast a restart of the target. But the primary's request for a rebuild does not tell damage from a trimmed log, so both messages would change |
+| Trust a copy that has answered its primary in this process, for its direct replacement (chosen) | No format or message changes. Whatever a crash loses leads to more checks |
+
+A node answers no primary before it has registered, so that answer shows that the control plane still listed the copy, as undamaged. That is the condition for a catch-up from the log.
+Each copy has one direct replacement, and a damaged copy is never trusted, so a repair cannot loop. Damage that is found in the outdated copy during the transfer ends the trust, and fails an attempt that has relied on it.
+A diverged copy is not trusted either, although the hashes never protected against it: the lineage of a base does.
+
 ## Replicas as senders
 
 We guessed that replicas would add nothing, because the 8 peers of a lost node hold both its shards' primaries and their replicas. But the primaries are spread unevenly among those.
@@ -91,4 +109,4 @@ The longest waits of any request, from the kill until after the return, were 114
 - After [a purged deletion](bugs/cleaned-partitions-are-sent-again.md), only equal files are kept.
 - The manifest of an interrupted transfer is in memory. If the target restarts and the primary changes, only equal files are kept.
 - On a disk without room for a second copy of the shard, the node still deletes the outdated copy first. It could report that copy's size as already received.
-- The target reads all of its base to check the hashes, so a return takes at least that long.
+- A target that restarts during its return reads the bases of its unfinished copies, to check their hashes.

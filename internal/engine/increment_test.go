@@ -46,7 +46,7 @@ func transferIncrement(t *testing.T, sender, target *testEngine, fraction float6
 }
 
 func transferIncrementTo(t *testing.T, sender, target *testEngine, copyID protocol.CopyID, fraction float64) (size int64, err error) {
-	requireNoError(t, target.StageLocalTables(copyID, skipThrottle))
+	requireNoError(t, target.StageLocalTables(copyID, 0, skipThrottle))
 	inventory := target.GetInventory(copyID)
 	var increment bytes.Buffer
 	requireNoError(t, sender.WriteIncrement(sourceCopyID, inventory, &increment, skipThrottle))

@@ -33,8 +33,9 @@ func (e *Engine) DiscardStagedTables(copyID protocol.CopyID) {
 }
 
 // StageLocalTables stages the tables that this node still has in an earlier copy of the same shard.
-// They need no further space. It calls throttle between disk accesses.
-func (e *Engine) StageLocalTables(copyID protocol.CopyID, throttle func(size int) error) error {
+// They need no further space. It calls throttle between disk accesses. The installation checks their hashes, except
+// those of the tables of predecessorID, which may be zero, as long as that copy is not found damaged.
+func (e *Engine) StageLocalTables(copyID, predecessorID protocol.CopyID, throttle func(size int) error) error {
 	c, shard, err := e.beginInstall(copyID)
 	if err != nil {
 		return err
@@ -43,12 +44,12 @@ func (e *Engine) StageLocalTables(copyID protocol.CopyID, throttle func(size int
 	if !slices.ContainsFunc(e.listCopies(), func(other *shardCopy) bool { return other != c && other.getShard() == shard }) {
 		return nil
 	}
-	if err := e.store.LinkOutdatedTables(copyID, throttle); !errors.Is(err, storage.ErrNotStored) {
+	if err := e.store.LinkOutdatedTables(copyID, predecessorID, throttle); !errors.Is(err, storage.ErrNotStored) {
 		return err
 	} else if err := e.commitUpdates(nil); err != nil {
 		return err
 	}
-	return e.store.LinkOutdatedTables(copyID, throttle)
+	return e.store.LinkOutdatedTables(copyID, predecessorID, throttle)
 }
 
 func (c *shardCopy) getShard() protocol.ShardID {

@@ -25,6 +25,10 @@ func (c hostClient) BeginInstall(id protocol.CopyID, term uint64) bool {
 	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Copies.BeginInstall(id, term) })
 }
 
+func (c hostClient) FindIntactPredecessor(id protocol.CopyID) protocol.CopyID {
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) protocol.CopyID { return plane.Copies.FindIntactPredecessor(id) })
+}
+
 func (c hostClient) BeginRestore(id protocol.CopyID) bool {
 	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Copies.BeginRestore(id) })
 }

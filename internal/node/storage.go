@@ -107,7 +107,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	s.recovery = recovery.NewService(recovery.Options{
 		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
-		WaitUntilObsolete: s.waitUntilSnapshotObsolete, Space: &s.space,
+		WaitUntilObsolete: s.waitUntilSnapshotObsolete, Space: &s.space, FindIntactPredecessor: host.FindIntactPredecessor,
 		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent, IsRepair: s.isRebuildRepair,
 		CanResume: func() bool { return s.states.GetState().HasVersion(recovery.VersionResumableTransfers) },
 	})

@@ -74,6 +74,8 @@ type Options struct {
 	IsUrgent func(target protocol.CopyID) bool
 	// IsRepair, if set, reports whether that shard has fewer than its target, so that the transfer is no move.
 	IsRepair func(target protocol.CopyID) bool
+	// FindIntactPredecessor, if set, returns the local copy whose tables target may use without checking their hashes, or zero.
+	FindIntactPredecessor func(target protocol.CopyID) protocol.CopyID
 	// CanResume, if set, reports whether all nodes have VersionResumableTransfers.
 	CanResume func() bool
 	// Space admits incoming copies.
@@ -302,7 +304,13 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	var accepted []byte
 	var inventory engine.Inventory
 	if request.isResumable {
-		if err := s.runWatched(peer, reportStall, func() error { return s.options.Engine.StageLocalTables(request.target, peer.recordLocalRead) }); err != nil {
+		var predecessorID protocol.CopyID
+		if s.options.FindIntactPredecessor != nil {
+			predecessorID = s.options.FindIntactPredecessor(request.target)
+		}
+		if err := s.runWatched(peer, reportStall, func() error {
+			return s.options.Engine.StageLocalTables(request.target, predecessorID, peer.recordLocalRead)
+		}); err != nil {
 			return applied, err
 		}
 		inventory = s.options.Engine.GetInventory(request.target)

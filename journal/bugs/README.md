@@ -193,7 +193,6 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 A rule for one copy overlooked racks, other moves or a node's earlier failures.
 
 - [After a purged deletion, a rebuild sends the cleaned partitions again](cleaned-partitions-are-sent-again.md)
-- [A returning node reads every table that it keeps](returning-node-reads-all-tables.md)
 - [A restart during rebalancing put two copies in one rack](copies-share-rack.md)
 - [The copies of a node in a crash loop were never rebuilt](crash-loop-prevents-rebuild.md)
 - [A controller in a crash loop prevented every rebuild](elections-postpone-rebuild.md)
@@ -204,6 +203,7 @@ A rule for one copy overlooked racks, other moves or a node's earlier failures.
 - [The leader panicked after placing a busy shard](placement-of-busy-shard-panics.md)
 - [A slow restore stopped the rebuild of live indices](restore-blocks-rebuilds.md)
 - [A restore's replacement shared a rack without need](restore-replacement-shares-rack.md)
+- [A returning node read every table that it kept](returning-node-reads-all-tables.md)
 - [A second crash started rebuilds early, although the node had caught up](second-crash-starts-early-rebuild.md)
 - [Removing a slow member left both others in one rack](slow-removal-leaves-one-rack.md)
 - [A shard that refused writes waited behind rebalancing](urgent-rebuild-waits-for-moves.md)

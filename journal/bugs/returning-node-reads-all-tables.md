@@ -1,13 +1,15 @@
-# A returning node reads every table that it keeps (open)
+# A returning node read every table that it kept
 
-**Found by** [the slice's bytes by purpose](../disk-bytes.md#why-a-catch-up-took-so-long). No data is lost.
+**Found by** [the slice's bytes by purpose](../disk-bytes.md#why-a-catch-up-took-so-long). No data was lost.
 
 **Trigger.** A node returns after its peers have trimmed their logs.
 
-**Cause.** A rebuild links the outdated copy's tables, and checks the hash of each before it installs them. While writes are slow, those reads get half of `--recovery-rate` and a share of the paced rate.
-By calculation, 5 TB then take up to 26 hours, and 1.4 hours at 1 GB/s. Each shard lacks its third copy until its turn has ended.
+**Cause.** A rebuild linked the outdated copy's tables, and checked the hash of each before it installed them. While writes are slow, those reads get half of `--recovery-rate` and a share of the paced rate.
+By calculation, 5 TB then took up to 26 hours, and 1.4 hours at 1 GB/s. Each shard lacked its third copy until its turn had ended.
 
-**No fix was attempted.** Leaving the check to the scrub would be as safe as a catch-up from the log. But the outdated copy shares the files, so a rebuild that replaces a damaged copy could link the same bad file again.
-A fix could skip the tables that the scrub has checked recently, if the scrub recorded that durably.
+**Fix.** The direct replacement of a copy that could otherwise have caught up from the log [checks only the sizes of that copy's tables](../rebuilds.md#which-links-need-no-check). Every other rebuild still checks the hashes.
 
-**Test.** `tests/knownbugs/testdata/gaps/returning-node-reads-all-tables/repro.py` is expected to fail. A node that missed 2% of a copy read 100% of it, and 0% with `--control`.
+**Tests.** In `TestReturningNodeReceivesAndReadsOnlyWhatItLacks` the node read 16.2 MB of a copy of 17.8 MB without the fix, and reads none with it.
+`TestCorruptedTableOfAReturningNodeIsReplaced` and `internal/engine/linked_tables_test.go` flip a bit in a kept table, and fail if all links are trusted. `TestOnlyACopyThatCouldHaveCaughtUpIsAnIntactPredecessor` has the rule's cases.
+
+**Cost.** As after a catch-up from the log, a corrupted block stays in an in-sync copy until a read, a merge, the scrub or `verify` finds it. A node that restarts again during its return checks the hashes of the copies that it has not finished.

@@ -11,7 +11,7 @@ It ran on four cores of a machine with a load average near 200, so its latencies
 | A transfer that waited for a slot of its *target* pinned the log | That is the usual wait after a node's return: each peer has four slots, and the target has four for all of them. `TestTransferStartsOnlyOnceItHasASlotOnBothNodes` | Fixed |
 | A repair lost its guaranteed rate beside other jobs | It waited behind them at the shared limit, and got 29% of `--recovery-rate` beside three. It now takes whichever limit has the shorter wait. `TestOnlyARepairKeepsHalfOfTheRateWhileWritesAreSlow` | Fixed |
 | [Probes delay requests with a high base latency](../bugs/probe-delays-slow-requests.md) | Waits of seconds and refusals on idle links | Partly fixed |
-| [A returning node reads every table that it keeps](../bugs/returning-node-reads-all-tables.md) | Known, but it had no script | Open |
+| [A returning node reads every table that it keeps](../bugs/returning-node-reads-all-tables.md) | Known, but it had no script | Fixed later |
 
 ## What held
 

@@ -173,31 +173,3 @@ func TestIndexDeletionErasesStagedTables(t *testing.T) {
 	f.RequireNoError(f.target.Start())
 	f.waitUntilNothingIsStaged()
 }
-
-func TestReturningNodeReceivesOnlyThePartitionsThatItLacks(t *testing.T) {
-	testutil.SkipUnlessLong(t)
-	f := startFilledShard(t, 2)
-	_, replicas := f.RequireCopies("scans", 0)
-	f.target = replicas[0]
-	earlierSize := f.sumSentSizes() - f.getReport(f.target).SnapshotBytes
-	f.target.Kill()
-	f.writeBatches(40, 44)
-	// The merge trims the log of the running nodes, although it reports the one that is down.
-	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
-	f.RequireNoError(f.target.Start())
-	f.RequireGreen()
-	f.RequireEqualCopies()
-	sentSize, copySize := f.sumSentSizes()-earlierSize, f.getReport(f.primary).Copies[0].SizeBytes
-	t.Logf("%d bytes were sent for a copy of %d", sentSize, copySize)
-	if sentSize == 0 || sentSize > copySize*3/10 {
-		t.Error("expected a transfer of at most 30% of the copy")
-	}
-	f.waitUntilNothingIsStaged()
-	testcluster.WaitUntil(t, func(context.Context) error {
-		if paths, _ := filepath.Glob(filepath.Join(f.target.DataDirectory, "engine", "*.manifest")); len(paths) != 1 {
-			return fmt.Errorf("the node has %q, expected one copy", paths)
-		}
-		return nil
-	})
-	f.RequireEqualCopies()
-}

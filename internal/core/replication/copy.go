@@ -49,6 +49,10 @@ type shardCopy struct {
 	// startedMemberCount is that of the last state that did not list the copy.
 	startedMemberCount int
 	verdict            lineageVerdict
+	// hasAnsweredPrimary is set if the last Append that was compared with the log found no divergence. replacementID is the
+	// copy that has then replaced this one on its node, or zero. Neither is persisted.
+	hasAnsweredPrimary bool
+	replacementID      protocol.CopyID
 
 	isListed, isDropped     bool
 	isDamaged, isInstalling bool

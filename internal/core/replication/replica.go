@@ -62,6 +62,7 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	c.adoptTerm(message.Term)
 
 	entries, status := c.mergeEntries(message.Previous, message.PreviousTerm, message.Entries)
+	c.hasAnsweredPrimary = status != protocol.AppendDiverged
 	if status != protocol.AppendAccepted {
 		return status
 	}

@@ -34,6 +34,12 @@ type stagedTable struct {
 	size int64
 	// isComplete means that the file was durable and had its hash. isVerified means that this process has checked that.
 	isComplete, isVerified bool
+	// predecessor is set if the file is a link to a table of that copy, and needs no check while the copy is intact.
+	predecessor *storedCopy
+}
+
+func (t stagedTable) isTrusted() bool {
+	return t.predecessor != nil && !t.predecessor.isDistrusted.Load()
 }
 
 // getStagedPath encodes hash, which comes from outside the node.
@@ -153,6 +159,8 @@ func (s *Store) StageTable(copyID protocol.CopyID, info table.Info, stagedSize i
 		// The hash does not cover trailing bytes, which would hide the table's footer.
 		if stat, err := file.Stat(); err != nil || stat.Size() != info.Size {
 			return errors.Join(err, fmt.Errorf("%w: %s, expected Size=%d", table.ErrHashMismatch, previous.path, info.Size))
+		} else if previous.isTrusted() {
+			return throttle(0)
 		}
 		err = table.CopyFile(io.Discard, prefix, &info)
 		previous.isVerified = err == nil
@@ -214,7 +222,7 @@ func (w *TableWriter) adoptTables(adopted *[]table.Info, infos []table.Info) err
 	s := w.store
 	for _, info := range infos {
 		staged, err := s.takeStagedTable(w.copyID, info.Hash), errNotStaged
-		if info.Number = s.lastTableNumber.Add(1); staged.isVerified {
+		if info.Number = s.lastTableNumber.Add(1); staged.isVerified || staged.isTrusted() {
 			err = s.fileSystem.Rename(staged.path, s.getTablePath(w.copyID, info.Number))
 		}
 		if err != nil {
