@@ -31,7 +31,7 @@ The figures are from a 32-core machine with a load average of 130 to 500, so the
 
 | Test | Cause | Change |
 |---|---|---|
-| `TestBackgroundWorkFinishesBesideLiveLoad` | `_forcemerge` counts a copy that is out of sync as failed. Pausing a replica gives the same message | The scenario waits for green and repeats the request, at most twice. A failure with a reason still ends it |
+| `TestBackgroundWorkFinishesBesideLiveLoad` | `_forcemerge` counts a copy that is out of sync as failed. Pausing a replica gives the same message | A retry was rejected, because it would also hide a wrong removal. [The request now waits for that copy](bugs/force-merge-fails-copy-without-reason.md) |
 | `TestRecoverClusterUnderLoad` | It killed the nodes at most 160 ms after creating an index, and `recover-cluster` reported one copy as missing | A write to that index comes first |
 | `TestFailoverAndFailback` | The checker required a conflict for a higher external version, which can follow the recovered change. That cause is inferred from one log | It accepts that for a write during the recovery only |
 | `TestNoRouteExpandsItsBodyWithoutBound` | Under the race detector, a filter's steps after its deadline take 5.3 s of the 10 s allowed | The limit is 50 s there, and unchanged otherwise |
@@ -47,8 +47,3 @@ The figures are from a 32-core machine with a load average of 130 to 500, so the
 
 Others only look alike. The two tests of a node that missed an index's creation fetch the state through a pattern and through a name, and whichever ran first would hide the other.
 The two full-disk tests have a real `ENOSPC` and a watermark. The bit-flip tests find the damage through a read and through the scrubber.
-
-## An open intermittent failure
-
-`TestBackgroundWorkFinishesBesideLiveLoad` has failed twice, at load averages of 204 and 98, with "the rewrite failed on 1 shards: []". A force merge counts a copy that is out of sync as failed, without a reason.
-We suspect a slow verdict, but neither run kept its events. The scenario now prints them. A retry was rejected, because it would also hide a wrong removal.

@@ -334,6 +334,7 @@ An erasure covered the tables, but not every other holder of the bytes.
 - [An erased document stayed in `log/*.damaged`](erasure-ignores-saved-log-records.md)
 - [A node that joined during an erasure kept the deleted document](erasure-misses-new-node.md)
 - [The change feed returned a document after its erasure](feed-returns-erased-document.md)
+- [`_forcemerge` failed a copy that was out of sync, and gave no reason](force-merge-fails-copy-without-reason.md)
 - [`_forcemerge` hung beside a damaged copy](forcemerge-hangs-beside-damaged-copy.md)
 - [`_forcemerge` stalled the log while it zeroed a segment](forcemerge-stalls-log.md)
 - [Recycled log files kept deleted documents](recycled-log-keeps-deleted-bytes.md)

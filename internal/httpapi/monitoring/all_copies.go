@@ -90,7 +90,7 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 		results []*shardResult
 	)
 	writePermits := semaphore.NewWeighted(maxConcurrentWrites)
-	group.SetLimit(concurrentShardsPerNode * max(1, len(getLiveNodes(state))))
+	group.SetLimit(getShardLimit(state))
 	for _, index := range indices {
 		for number, shard := range catalog.IterateShards(state, index) {
 			result := &shardResult{Index: index.Name, Shard: number, shardID: shard.Id, err: errConfigurationChanged, targetCopyCount: int(shard.TargetCopyCount)}
@@ -108,6 +108,11 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 		operation.finish(ctx, results)
 	}
 	return results, nil
+}
+
+// getShardLimit returns the number of shards that one request processes at a time.
+func getShardLimit(state *cluster.State) int {
+	return concurrentShardsPerNode * max(1, len(getLiveNodes(state)))
 }
 
 // runOnShard logs the operation and collects each member's result. It returns nothing

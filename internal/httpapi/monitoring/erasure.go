@@ -23,11 +23,7 @@ const (
 	dueDeletionTimeout = 15 * time.Second
 )
 
-// diskCheckInterval is the time between checks of the disk of a copy that is catching up.
-const diskCheckInterval = time.Second
-
 var (
-	errDiskFull    = errors.New("its disk is full; free space, or repeat the request once the copy is rebuilt elsewhere")
 	errNodeDown    = errors.New("it is down, and its disk may hold deleted documents; start it, or run `syncset remove-node` and wipe its disk")
 	errDeletionDue = errors.New("repeat the request")
 	errCopiesMoved = errors.New("it received a copy during the erasure; repeat the request")
@@ -41,10 +37,13 @@ type nodeErasure struct {
 	// mergeSeqNos has the entry of each shard's force merge. mergedCopies are those on node that have executed it.
 	mergeSeqNos  map[protocol.ShardID]uint64
 	mergedCopies map[protocol.CopyID]bool
-	err          error
+	// caughtUpCopies are the mergedCopies that were not members during the force merge.
+	caughtUpCopies []service.CopyReport
+	err            error
 }
 
 // eraseNodes returns the error of each node that failed. It omits replaced nodes, whose disks are lost.
+// It adds the copies that have caught up on the other nodes to results.
 func (h *handlers) eraseNodes(ctx context.Context, results []*shardResult) map[protocol.NodeID]error {
 	mergeSeqNos, erasures := map[protocol.ShardID]uint64{}, map[protocol.NodeID]*nodeErasure{}
 	addNewNodes := func() {
@@ -71,11 +70,18 @@ func (h *handlers) eraseNodes(ctx context.Context, results []*shardResult) map[p
 		}
 		steps.Wait()
 	}
-	failures := map[protocol.NodeID]error{}
+	failures, caughtUpCopies := map[protocol.NodeID]error{}, map[protocol.ShardID][]copyChecksum{}
 	for id, erasure := range erasures {
 		if erasure.err != nil {
 			failures[id] = fmt.Errorf("node %s: %w", erasure.node.Name, erasure.err)
+			continue
 		}
+		for _, stored := range erasure.caughtUpCopies {
+			caughtUpCopies[stored.Shard] = append(caughtUpCopies[stored.Shard], copyChecksum{Node: erasure.node.Name, nodeID: id, copyID: stored.Copy})
+		}
+	}
+	for _, result := range results {
+		result.Copies = append(result.Copies, caughtUpCopies[result.shardID]...)
 	}
 	return failures
 }
@@ -140,30 +146,12 @@ func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
 		case !shard.IsCopyListed(stale.Copy, e.node.Id):
 			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; repeat the request once the cluster is green", stale.Copy, stale.Shard)
 		}
-		if err := e.waitForStaleCopy(ctx, stale.Copy, e.mergeSeqNos[stale.Shard]); err != nil {
+		if err := e.waitForRecoveringCopy(ctx, e.node.Id, stale.Copy, e.mergeSeqNos[stale.Shard]); err != nil {
 			return fmt.Errorf("copy %d of shard id %d is catching up: %w", stale.Copy, stale.Shard, err)
 		}
-		e.mergedCopies[stale.Copy] = true
+		e.mergedCopies[stale.Copy], e.caughtUpCopies = true, append(e.caughtUpCopies, stale)
 	}
 	return err
-}
-
-// waitForStaleCopy fails with errDiskFull if the copy has not applied seqNo and its disk is full, since it then receives no entries.
-func (e *nodeErasure) waitForStaleCopy(ctx context.Context, copyID protocol.CopyID, seqNo uint64) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	lacksEntry := func(stored service.CopyReport) bool { return stored.Copy == copyID && stored.AppliedSeqNo < seqNo }
-	go func() {
-		for timeutil.SleepFor(ctx, diskCheckInterval) {
-			if report, err := e.catalog.GetNodeReport(ctx, e.node.Id); err == nil && report.IsDiskFull && slices.ContainsFunc(report.Copies, lacksEntry) {
-				cancel(errDiskFull)
-			}
-		}
-	}()
-	if err := e.catalog.WaitForForceMerge(ctx, e.node.Id, copyID, seqNo); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	return nil
 }
 
 func (e *nodeErasure) checkNoCopyArrived(ctx context.Context) error {

@@ -3,6 +3,7 @@ package monitoring
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -29,17 +30,18 @@ func (c *mergeCounts) addFailure(index string, shard int, err error) {
 	c.Failures = append(c.Failures, shardFailure{index, shard, map[string]string{"type": "exception", "reason": err.Error()}})
 }
 
-// handleForceMerge removes deleted and replaced documents from the tables of all in-sync copies and,
-// unless flush is false, from all other copies and from the logs of all nodes.
+// handleForceMerge removes deleted and replaced documents from the tables of the copies of each shard and,
+// unless flush is false, from unlisted copies and from the logs of all nodes.
 func (h *handlers) handleForceMerge(call *rest.Call) error {
 	operation := copyOperation{
-		write: protocol.Write{Action: protocol.ActionForceMerge}, refusesLogCopies: true,
+		write: protocol.Write{Action: protocol.ActionForceMerge}, finish: h.mergeRecoveringCopies,
 		query: func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {
 			return service.Checksum{}, h.catalog.WaitForForceMerge(ctx, node, copyID, seqNo)
 		},
 	}
 	var nodeFailures map[protocol.NodeID]error
 	if call.GetParameter("flush") != "false" {
+		operation.refusesLogCopies = true
 		operation.finish = func(ctx context.Context, results []*shardResult) { nodeFailures = h.eraseNodes(ctx, results) }
 	}
 	results, err := h.runOnAllCopies(call, operation)
@@ -50,6 +52,7 @@ func (h *handlers) handleForceMerge(call *rest.Call) error {
 }
 
 // countMergedCopies applies a node's failure to each of its copies. A failed node without any counts as one more copy.
+// Every shard with a failed copy gets a reason.
 func countMergedCopies(results []*shardResult, nodeFailures map[protocol.NodeID]error) (counts mergeCounts) {
 	unreportedFailures := maps.Clone(nodeFailures)
 	for _, result := range results {
@@ -60,6 +63,9 @@ func countMergedCopies(results []*shardResult, nodeFailures map[protocol.NodeID]
 				mergedCount++
 			}
 			err = errors.Join(err, nodeFailures[member.nodeID])
+		}
+		if err == nil && mergedCount < result.targetCopyCount {
+			err = fmt.Errorf("only %d of the shard's %d copies are available; repeat the request once the cluster is green", mergedCount, result.targetCopyCount)
 		}
 		maxCount := result.targetCopyCount
 		if err != nil {
