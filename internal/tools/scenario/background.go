@@ -104,7 +104,10 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 				Failed   int
 				Failures []map[string]any
 			} `json:"_shards"`
-			Snapshot struct{ Shards struct{ Failed int } }
+			Snapshot struct {
+				Shards   struct{ Failed int }
+				Failures []map[string]any
+			}
 		}
 		var body any
 		if phase.body != nil {
@@ -113,10 +116,10 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 		if err := operator.Client.SendJSON(ctx, phase.method, phase.path, body, &response); err != nil {
 			return err
 		} else if failedCount := response.Shards.Failed + response.Snapshot.Shards.Failed; failedCount > 0 {
-			if status, err := s.GetStatus(ctx); err == nil { // A copy that is out of sync fails without a reason.
-				s.printEvents(status.Events, phase.startTime)
+			if status, err := s.GetStatus(ctx); err == nil {
+				s.printEvents(status.Events[max(0, len(status.Events)-maxPrintedEventCount):], phase.startTime)
 			}
-			return fmt.Errorf("the %s failed on %d shards: %v", phase.name, failedCount, response.Shards.Failures)
+			return fmt.Errorf("the %s failed on %d shards: %v", phase.name, failedCount, slices.Concat(response.Shards.Failures, response.Snapshot.Failures))
 		}
 		if phase.waitForEnd != nil {
 			if err := phase.waitForEnd(); err != nil {

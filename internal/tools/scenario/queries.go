@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"syncset/internal/service"
 	"syncset/internal/tools/client"
@@ -24,14 +26,23 @@ func (s *Session) GetLocalReport(ctx context.Context, node *devcluster.Process) 
 
 // CountSnapshots returns the number of full copies that the running nodes have sent since they started.
 func (s *Session) CountSnapshots(ctx context.Context) (uint64, error) {
-	reports, err := s.queryReports(ctx, s.Cluster.GetActiveNodes()[0], false)
-	return reports.CountSnapshots(), err
+	reports, err := s.GetNodeReports(ctx)
+	return client.ProcessReports{Nodes: reports}.CountSnapshots(), err
 }
 
-// GetNodeReports returns the statistics of the nodes that answer, by name.
+// GetNodeReports returns the statistics of all active nodes, by name. One response omits the nodes that are late or count as down.
 func (s *Session) GetNodeReports(ctx context.Context) (map[string]service.NodeReport, error) {
-	reports, err := s.queryReports(ctx, s.Cluster.GetActiveNodes()[0], false)
-	return reports.Nodes, err
+	reports := map[string]service.NodeReport{}
+	err := WaitUntil(ctx, "the reports of all active nodes", statusPollInterval, func(ctx context.Context) (bool, error) {
+		nodes := s.Cluster.GetActiveNodes()
+		response, err := s.queryReports(ctx, nodes[0], false)
+		maps.Copy(reports, response.Nodes)
+		return !slices.ContainsFunc(nodes, func(node *devcluster.Process) bool {
+			_, isReported := reports[node.Name]
+			return !isReported
+		}), err
+	})
+	return reports, err
 }
 
 func (s *Session) queryReports(ctx context.Context, node *devcluster.Process, isLocal bool) (client.ProcessReports, error) {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"syncset/internal/config"
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/tools/bench"
 )
@@ -129,7 +131,7 @@ func (s *Session) measureCopies(ctx context.Context, nodes processes) (smallestS
 	return smallestSize, totalSize, err
 }
 
-// fillCopies writes until every copy has Options.CopySize, and returns the key space.
+// fillCopies writes until every copy has Options.CopySize, and returns the key space once the cluster is green.
 func (s *Session) fillCopies(ctx context.Context) (*Load, error) {
 	workload, err := bench.GetWorkload("bulk")
 	if err != nil {
@@ -140,20 +142,70 @@ func (s *Session) fillCopies(ctx context.Context) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
+	copySize := uint64(s.Options.CopySize)
+	// A copy that lags or is rebuilt may never catch up with the fill, so only each shard's largest copy ends a round.
+	for targetSize := copySize; ; {
+		if err := s.fillLargestCopies(ctx, keySpace, targetSize); err != nil {
+			return nil, err
+		}
+		sizes, err := s.waitForSettledCopies(ctx)
+		if err != nil || sizes.smallest >= copySize {
+			return keySpace, err
+		}
+		targetSize = sizes.smallestShard + min(copySize-sizes.smallest, copySize/4)
+	}
+}
+
+// copySizes summarizes the copies that the nodes report, including unlisted ones and log copies.
+type copySizes struct {
+	copyCount int
+	// smallestShard counts the largest copy of each shard. It is zero if a shard is not reported.
+	smallest, smallestShard uint64
+}
+
+func (s *Session) measureCopySizes(ctx context.Context) (copySizes, error) {
+	reports, err := s.GetNodeReports(ctx)
+	sizes, largestSizes := copySizes{smallest: math.MaxUint64}, map[protocol.ShardID]uint64{}
+	for _, report := range reports {
+		for _, shardCopy := range report.Copies {
+			sizes.copyCount++
+			sizes.smallest = min(sizes.smallest, shardCopy.SizeBytes)
+			largestSizes[shardCopy.Shard] = max(largestSizes[shardCopy.Shard], shardCopy.SizeBytes)
+		}
+	}
+	if len(largestSizes) == s.Options.ShardCount {
+		sizes.smallestShard = slices.Min(slices.Collect(maps.Values(largestSizes)))
+	}
+	return sizes, err
+}
+
+// fillLargestCopies writes until one copy of each shard has targetSize.
+func (s *Session) fillLargestCopies(ctx context.Context, keySpace *Load, targetSize uint64) error {
 	run, err := keySpace.Start(ctx, bench.Load{ConnectionCount: fillConnectionCount, Duration: UntilStopped})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer run.Stop()
 	for {
-		smallestSize, _, err := s.measureCopies(ctx, s.Cluster.GetNodes())
-		if err != nil || smallestSize >= uint64(s.Options.CopySize) {
-			return keySpace, err
-		}
 		if err := SleepFor(ctx, statusPollInterval); err != nil {
-			return nil, err
+			return err
+		}
+		if sizes, err := s.measureCopySizes(ctx); err != nil || sizes.smallestShard >= targetSize {
+			return err
 		}
 	}
+}
+
+// waitForSettledCopies waits until the cluster is green, and the nodes have deleted all further copies.
+func (s *Session) waitForSettledCopies(ctx context.Context) (sizes copySizes, err error) {
+	err = WaitUntil(ctx, "the copies after the fill", statusPollInterval, func(ctx context.Context) (bool, error) {
+		if err := s.WaitForGreen(ctx); err != nil {
+			return false, err
+		}
+		sizes, err = s.measureCopySizes(ctx)
+		return sizes.copyCount == (1+ReplicaCount)*s.Options.ShardCount, err
+	})
+	return sizes, err
 }
 
 // waitForCompactions keeps the compactions of the initial data from inflating the p99 before the fault.
