@@ -5,14 +5,15 @@
 #   saturation.sh GENERATOR SERVER CORES BENCH_FLAG...
 #
 # With GATEWAYS=COUNT the generator uses that many gateways, and with SECURE=1 the cluster uses TLS. MEMORY is a node's budget.
+# An empty RETENTION creates the index without one, for a SERVER that lacks the setting.
 set -eu
 generator=$1 server=$2 core_count=$3
 shift 3
-port=${PORT:-19200} gateway_count=${GATEWAYS:-0} other_cores=$((3 * core_count))-${LAST_CORE:-$(($(nproc --all) - 1))}
+port=${PORT:-19200} retention=${RETENTION-90d} other_cores=$((3 * core_count))-${LAST_CORE:-$(($(nproc --all) - 1))}
 directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
 # A process counts its cores when it starts.
-taskset -c "0-$((core_count - 1))" "$server" dev --nodes 3 --controllers 1 --gateways "$gateway_count" ${SECURE:+--secure} --port "$port" \
+taskset -c "0-$((core_count - 1))" "$server" dev --nodes 3 --controllers 1 ${GATEWAYS:+--gateways "$GATEWAYS"} ${SECURE:+--secure} --port "$port" \
 	--node-flag=--memory-budget="${MEMORY:-1GiB}" --data-dir "$directory/cluster" >"$directory/dev.log" 2>&1 &
 timeout 60 sh -c "until [ -f '$directory/cluster/cluster.json' ]; do sleep 0.1; done"
 node_index=0 node_urls='' gateway_urls=''
@@ -29,5 +30,6 @@ if [ -n "${SECURE:-}" ]; then
 	export SYNCSET_USER=admin SYNCSET_PASSWORD SYNCSET_CA_FILE=$directory/cluster/tls/ca.crt
 fi
 urls=${gateway_urls:-$node_urls}
-taskset -c "$other_cores" "$generator" bench --url "${urls#,}" --shards 250 --index-setting index.retention=90d --warm-up 2s --duration 7s "$@" 2>/dev/null |
+taskset -c "$other_cores" "$generator" bench --url "${urls#,}" --shards 250 ${retention:+--index-setting "index.retention=$retention"} \
+	--warm-up 2s --duration 7s "$@" 2>/dev/null |
 	grep -oP '"(throughput|p50_ms|p99_ms|operations_per_cpu_second|lost|stale|wrong)":[0-9.]+' | xargs
