@@ -3,8 +3,8 @@
 #
 #   release.sh DIRECTORY STEP...
 #
-# The steps build, build-old-versions and install-peers fill DIRECTORY. Each other step is one run of one benchmark, and prints
-# its figures. A comparison of versions starts with another version in each run. DIRECTORY must be readable by all users.
+# The steps build, build-old-versions, install-peers and touch-memory prepare. Each other step is one run of one benchmark, and
+# prints its figures. A comparison of versions starts with another version in each run. DIRECTORY must be readable by all users.
 set -uo pipefail
 mkdir -p "$1"
 directory=$(realpath "$1")
@@ -26,6 +26,13 @@ build_old_versions() {
 		mkdir -p "$directory/source-$commit" && git archive "$commit" | tar -x -C "$directory/source-$commit" &&
 			go build -C "$directory/source-$commit" -o "$directory/$commit" ./cmd/syncset || return
 	done
+}
+
+# touch_memory makes the host of a new virtual machine allocate 96 GiB, which would otherwise stall the first runs.
+touch_memory() {
+	seq 32 | xargs -P 32 -I{} dd if=/dev/zero of=/dev/shm/release-$$-{} bs=1M count=3072 status=none
+	rm -f /dev/shm/release-$$-*
+	sync
 }
 
 # list_rotated NAME ELEMENT... rotates the elements by one more in each call with that NAME.
@@ -89,7 +96,7 @@ measure_index_cost() {
 run_standby_benchmark() {
 	(cd tests/standby && SYNCSET_TEST_EXECUTABLE=$SYNCSET timeout 150 "$directory/standby.test" -test.run '^$' -test.bench "$1" -test.benchtime 1x \
 		-load-fraction 0.82 -standby-directory /dev/shm "${@:2}" 2>&1) |
-		sed -E '/^(goos|goarch|pkg|cpu|Benchmark|catch-up: 0 |  [0-9]+ s: lag)/d; s/; cores:[^;]*//' | cut -c 1-120
+		sed -E '/^(goos|goarch|pkg|cpu|Benchmark|  [0-9]+ s: lag)/d; s/; cores:[^;]*//' | cut -c 1-120
 }
 
 # measure_slice SCENARIO_FLAG... prints single writes, groups, batches and reads in one line each.
@@ -105,7 +112,7 @@ measure_slice() {
 				$result["\($class)_\(.)"] // -1 | . * 10 | round / 10)] | join(" ")),
 		($result | to_entries | map(select(.key | test("^(passed|lost|stale|wrong|abandoned|writes_per|p50|operations_per|(green|backup|drain|fill)_ms|filled|cpu_steal|send_delay)|memory|resident")) |
 			"\(.key)=\(.value)") | join(" "))' || tail -n 5 "$output_directory/progress"
-	awk '$6 == "|" && $1 % 8 == 0 { printf "%s:%s/%s ", $1, $4, $8 } END { print "(second:p99/written_mb)" }' "$output_directory/timeline"
+	awk '$6 == "|" && $1 ~ /^[0-9]+$/ && $1 % 8 == 0 { printf "%s:%s/%s ", $1, $4, $8 } END { print "(second:p99/written_mb)" }' "$output_directory/timeline"
 }
 
 # measure_roofline WRITE_RATE moves the bytes of the slice's writes, on the cores of its nodes.
@@ -124,6 +131,7 @@ for step; do
 	build) build_programs || exit ;;
 	build-old-versions) build_old_versions || exit ;;
 	install-peers) micromamba create --yes --quiet --prefix "$OPENSEARCH_PREFIX" --channel conda-forge opensearch=3.5.0 mongodb=8.3.7 || exit ;;
+	touch-memory) touch_memory ;;
 	latency) measure_latency ;;
 	saturation) measure_saturation ;;
 	searches) measure_searches ;;

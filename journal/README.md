@@ -145,6 +145,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 
 - [Measurement method](measurement-method.md)
 - [The baseline](baseline.md)
+- [The benchmarks of 0.5.0](final-benchmarks.md), and [those before it](benchmarks-before-0.5.0.md)
 - [Twenty machines](twenty-machines.md) and [the rate that one sustains](sustained-rate.md), on unreleased code
 - [The slice as one scenario](slice-scenario.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -48,7 +48,7 @@ The promotions' entry no longer waits for the 20 ms batch interval once the last
 
 ## Results of the final rules
 
-[Benchmarks](../docs/benchmarks.md#failover-on-one-machine) has the waits. `steady` ran for 30 minutes without any event at `746d9d6`, and again at `2cb273f`, at load averages of 20 to 230. The gray failures ran three
+[Benchmarks](benchmarks-before-0.5.0.md#failover-on-one-machine) has the waits. `steady` ran for 30 minutes without any event at `746d9d6`, and again at `2cb273f`, at load averages of 20 to 230. The gray failures ran three
 times each at load averages of 35 to 50: no healthy node lost a copy, and the p99 ratios were at most 1.3. `flapping-node` now costs 120 to 128 ms instead of 600.
 The earlier tables for 150 nodes on one machine are in [those of `c95852f`](previous-release/failure-scenarios.md), the last commit with `--disable-batching`.
 

@@ -55,7 +55,7 @@ leader asks three replication peers of the suspect to ping it. One worker then w
 
 ## Measurements
 
-[Benchmarks](../docs/benchmarks.md#gateways) has the tables. One of three rack crashes took 128 ms against a limit of 100, and the others 61 and 63. That run's
+[Benchmarks](benchmarks-before-0.5.0.md#gateways) has the tables. One of three rack crashes took 128 ms against a limit of 100, and the others 61 and 63. That run's
 timeline was not kept, so the cause is unknown. Repeats on a machine with a load average above 100 showed nothing usable.
 
 The rack crash was then repeated on the idle machine, alternating the two commits:

@@ -26,4 +26,4 @@ Losing the leader with a rack cost 944 ms on one machine: 300 to 900 ms of elect
 
 With a candidate's silence of 100 ms (`746d9d6`), the longest wait of surviving nodes' clients was 178, 166 and 188 ms, against 164, 151 and 146 for the rack alone. The
 election took 91, 78 and 99 ms, and the verdict another 51 to 56. The candidate's silence was then cut to 75 ms, and the silence that observers must report from 120 to 100 ms.
-[Benchmarks](../docs/benchmarks.md) has the figures since. An earlier prototype had paid about 150 ms more than for a rack loss.
+[Benchmarks](benchmarks-before-0.5.0.md) has the figures since. An earlier prototype had paid about 150 ms more than for a rack loss.

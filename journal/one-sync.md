@@ -107,5 +107,5 @@ The code of the first four rows is in the commit `89f9cf6`, which is in the hist
 
 ## With the quarantine, log copies and the new scheduler
 
-Three alternating runs of `fba6b74` and the rebuilds beside it gave [the manual's figures](../docs/benchmarks.md#the-write-path): 0.42 times the median and 0.56 times the p99 on six nodes, and 0.28 times the median on twenty.
+Three alternating runs of `fba6b74` and the rebuilds beside it gave [the manual's figures](benchmarks-before-0.5.0.md#the-write-path): 0.42 times the median and 0.56 times the p99 on six nodes, and 0.28 times the median on twenty.
 The workload `busy-parcels` was 6% slower, and 24% in the worst run. Its pages read whole histories, so it gains nothing from the write path. The cause of the loss was not looked for; the scheduler's limit on hot shards is the likeliest.

@@ -1,6 +1,6 @@
 # Valkey, etcd, and peers of equal size
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md#against-other-stores), and those of `c95852f` in [previous-release/efficiency.md](previous-release/efficiency.md).
+The figures are in [docs/benchmarks.md](benchmarks-before-0.5.0.md#against-other-stores), and those of `c95852f` in [previous-release/efficiency.md](previous-release/efficiency.md).
 That release compared 104 million documents with MongoDB's 23 million, stopped counting compactions after 20 s, and had no peer that was cheaper than syncset.
 Unless stated, a figure is operations per server CPU-second. No server code changed for this entry.
 

@@ -45,7 +45,7 @@ a merge that keeps all postings; an installed run that loses its postings; no se
 
 ## Figures
 
-[The manual](../docs/benchmarks.md#secondary-indexes) has the latencies and write rates. `benchmarks/queries` checks one value of every answer. This table is from eight cores of a machine at a load average of about 50, so only its CPU times mean much. Both stores had three nodes, 24 shards x 3 and 800,000 scans of 1 KB.
+[The manual](benchmarks-before-0.5.0.md#secondary-indexes) has the latencies and write rates. `benchmarks/queries` checks one value of every answer. This table is from eight cores of a machine at a load average of about 50, so only its CPU times mean much. Both stores had three nodes, 24 shards x 3 and 800,000 scans of 1 KB.
 They ran one after the other, not alternately. OpenSearch 3.5.0 had 2 GiB of heap for each node, indexed only four fields, and was warmed up for 90 s before its searches, but not before its fill.
 
 | CPU time of all processes | syncset, three runs | OpenSearch |
@@ -96,7 +96,7 @@ That is the probable cause. It now repeats only the refused items.
 
 ## Twenty million scans with three copies
 
-[The manual](../docs/benchmarks.md#secondary-indexes) has the figures with a budget of 8 GiB, where the fill ran at 302,000 writes/s and 44 µs each. The first attempt had the default of 1 GiB for each node's 3,000 copies.
+[The manual](benchmarks-before-0.5.0.md#secondary-indexes) has the figures with a budget of 8 GiB, where the fill ran at 302,000 writes/s and 44 µs each. The first attempt had the default of 1 GiB for each node's 3,000 copies.
 Its fill slowed from 222,000 writes/s to a mean of 47,000, at 444 µs each. The processes then kept 22 cores busy for the remaining 90 s, single writes had a p99 of 0.5 s, and the searches one of 12 and 32 s.
 
 One node with 3,000 copies and that budget showed the cause. Its heap grew to 1.1 GB against a limit of 0.93 GB, so the collector ran continuously. `requestHistory` had 517 MB of it.

@@ -40,7 +40,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 ## Measurements
 
-[The figures](../docs/benchmarks.md#standby-site) are from `BenchmarkSlice`. A probe writes 50 documents/s, and polls the standby every 20 ms from each acknowledgement. The proxy delays bytes, and has no congestion window.
+[The figures](benchmarks-before-0.5.0.md#standby-site) are from `BenchmarkSlice`. A probe writes 50 documents/s, and polls the standby every 20 ms from each acknowledgement. The proxy delays bytes, and has no congestion window.
 The load has about 5,000 reads/s instead of the slice's 12,500. After `--recover-tail`, both completed runs had every probe and the expected number of documents, without a conflict.
 
 | Source CPU per write, µs, in the order of the phases | Without | With | Without | With |

@@ -28,7 +28,7 @@ and the write would have been acknowledged without it. The race detector cannot 
 ## Each piece by itself
 
 `benchmarks/saturation.sh` pins three nodes to 8 cores each of an idle 32-core virtual machine with one disk, and the generator to the other 8. These are single runs of 4 s with 250 shards, a budget of 4 GiB and no read-back.
-Runs of one variant differed by up to 15%. [The manual](../docs/benchmarks.md#the-write-path) has the repeated ones.
+Runs of one variant differed by up to 15%. [The manual](benchmarks-before-0.5.0.md#the-write-path) has the repeated ones.
 
 | Thousand operations per second | `peak`, 1,000 connections | Cores per node | `depot-batches`, 100 connections |
 |---|---|---|---|

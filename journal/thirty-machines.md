@@ -1,6 +1,6 @@
 # Rack faults and latency on 30 machines
 
-[Benchmarks](../docs/benchmarks.md#thirty-machines) has the set-up and the tables. The machines were noisy: hashing 300 MB took 0.54 to 2.39 s on the 30 nodes, and the
+[Benchmarks](benchmarks-before-0.5.0.md#thirty-machines) has the set-up and the tables. The machines were noisy: hashing 300 MB took 0.54 to 2.39 s on the 30 nodes, and the
 hypervisor withheld up to 23% of a node's CPU time and 33% of a generator's.
 
 ## Steady latency: missed

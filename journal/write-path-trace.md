@@ -57,5 +57,5 @@ We also expected the divided iterations to explain the loss from 0.42 to 0.45. O
 
 ## Result
 
-At `40ee86f3`, [the manual's runs](../docs/benchmarks.md#the-write-path) miss three targets: on six nodes the p50 is 0.43 times that of 0.4.0 and the p99 0.53 times, and twenty nodes use 2% more CPU time.
+At `40ee86f3`, [the manual's runs](benchmarks-before-0.5.0.md#the-write-path) miss three targets: on six nodes the p50 is 0.43 times that of 0.4.0 and the p99 0.53 times, and twenty nodes use 2% more CPU time.
 Their p50 meets its target with 0.27. Applied to those runs, the gain of asynchronous log writes would give about 0.39 and 0.37; that is an estimate, not a run.
