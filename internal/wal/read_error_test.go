@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -53,4 +54,24 @@ func TestLostFlushedSegmentIsTrimmed(t *testing.T) {
 	unflushed := log.appendEntries(1, 1, nextSeqNo, 1)
 	testutil.RequireNoError(t, log.closeLog())
 	openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: nextSeqNo - 1}).requireRecovered(1, unflushed, false)
+}
+
+// A failed read makes its entries count as trimmed, which costs a follower a rebuild and marks a log copy damaged.
+func TestReadIsRepeatedOnceAfterAnError(t *testing.T) {
+	t.Parallel()
+	var pendingErrorCount atomic.Int64
+	log := openFixture(t, newUntrimmedOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, segmentSuffix) && pendingErrorCount.Add(-1) >= 0 {
+			return syscall.EIO
+		}
+		return nil
+	}))), nil)
+	expected := log.appendEntries(1, 1, 1, 3)
+	log.syncLog()
+	pendingErrorCount.Store(1)
+	log.requireRead(1, expected)
+	pendingErrorCount.Store(2)
+	if _, err := log.Read(1, 1, 1); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Read returned err=%v after two failed attempts, expected EIO", err)
+	}
 }

@@ -42,7 +42,8 @@ func (l *Log) Read(copyID protocol.CopyID, fromSeqNo uint64, maxBytes int) ([]pr
 	var err error
 	var views []extentView
 	// If a segment is trimmed during one attempt, the next finds the entries that retainExtent has repeated.
-	for isStale := true; isStale; isStale = l.hasTrimmedSegment(views) {
+	// A failure is final only at the second attempt, because an I/O error can be transient.
+	for attemptCount := 0; (len(entries) == 0 && attemptCount < 2) || l.hasTrimmedSegment(views); attemptCount++ {
 		l.mutex.Lock()
 		state := l.copies[copyID]
 		if state == nil || fromSeqNo <= state.unreadableSeqNo {
