@@ -131,7 +131,10 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 				}
 				if change.IsDeleted {
 					r.expectTrue(checkNotApplied, slices.ContainsFunc(deletesByKey[change.documentKey], func(o *operation) bool {
-						return o.Call <= page.Return && (!o.isAnswered() || o.isAcknowledged() && o.SeqNo == change.SeqNo)
+						if !o.isAnswered() {
+							return o.Call <= page.Return && (o.VersionType == "" || o.ExternalVersion == change.Version)
+						}
+						return o.Call <= page.Return && o.isAcknowledged() && o.SeqNo == change.SeqNo && o.Version == change.Version
 					}), "the page at %d has %+v, which no client deleted", page.Call, change)
 				}
 			}

@@ -45,6 +45,11 @@ func TestAlteredUpdateRecordsFail(t *testing.T) {
 		{"update creates a document", checkLinearizable, func(r *namedRecord) { r.setResult("final read", 200, revision{Version: 4, SeqNo: 3, Patch: 4}) }},
 		{"page with half of a written pair", checkAtomicGroups, func(r *namedRecord) { r.byName["index page"].Hits = r.byName["index page"].Hits[:1] }},
 		{"page with half of a deleted pair", checkAtomicGroups, func(r *namedRecord) { r.byName["delete page"].Hits = r.byName["delete page"].Hits[:1] }},
+		{"tombstone with an earlier version", checkNotApplied, func(r *namedRecord) { r.byName["delete page"].Hits[0].Version = 1 }},
+		{"tombstone of an unanswered delete with an earlier version", checkNotApplied, func(r *namedRecord) {
+			r.setResult("delete-scan", statusNoResponse, revision{})
+			r.byName["delete page"].Hits[0].Version = 1
+		}},
 		{"history with half of a deleted pair", checkAtomicGroups, func(r *namedRecord) { r.setHits("history", r.byName["index page"].Hits[0]) }},
 	})
 }

@@ -22,10 +22,10 @@ type feedConsumer struct {
 	id int64
 }
 
-// feedRange is the position in the shards from first to last.
+// feedRange is the position in the shards from First to Last.
 type feedRange struct {
-	first, last int
-	cursor      string
+	First, Last int
+	Cursor      string
 }
 
 // feedPage is a response of the change feed, or its 410.
@@ -62,70 +62,78 @@ func (c *feedConsumer) requestPage(node int, query string) (*operation, *feedPag
 }
 
 // readPage records the next page of every range as one page. It returns an error unless all are caught up.
-// After a 410 the consumer either continues from resume_cursor, or starts again.
 func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
-	if len(c.ranges) == 0 || c.ranges[0].cursor == "" {
-		c.id, c.ranges = c.lastValue.Add(1), []feedRange{{last: c.options.ShardCount - 1}}
+	operations, err := c.fetchPage(node, sizePerShard, isFinal)
+	c.addOperations(operations...)
+	return err
+}
+
+// fetchPage is readPage, but returns the operations instead of recording them.
+// After a 410 the consumer either continues from resume_cursor, or starts again.
+func (c *feedConsumer) fetchPage(node, sizePerShard int, isFinal bool) (operations []*operation, err error) {
+	if len(c.ranges) == 0 || c.ranges[0].Cursor == "" {
+		c.id, c.ranges = c.lastValue.Add(1), []feedRange{{Last: c.options.ShardCount - 1}}
 	}
 	var merged, failed *operation
 	for i := 0; i < len(c.ranges) && failed == nil; i++ {
 		part := &c.ranges[i]
-		query := fmt.Sprintf("wait=%dms&size=%d&cursor=%s", 100/len(c.ranges), min(10_000, sizePerShard*(part.last-part.first+1)), part.cursor)
+		query := fmt.Sprintf("wait=%dms&size=%d&cursor=%s", 100/len(c.ranges), min(10_000, sizePerShard*(part.Last-part.First+1)), part.Cursor)
 		if len(c.ranges) > 1 {
-			query += fmt.Sprintf("&shard=%d-%d", part.first, part.last)
-		} else if part.cursor == "" && c.via == viaNow {
+			query += fmt.Sprintf("&shard=%d-%d", part.First, part.Last)
+		} else if part.Cursor == "" && c.via == viaNow {
 			query += "&start=now"
 		}
-		if part.cursor != "" && rand.IntN(20) == 0 {
-			c.requestPage(node, query) // A consumer that is killed before it commits a page sends the same cursor again.
+		if part.Cursor != "" && rand.IntN(20) == 0 {
+			c.requestPage(node, query) // A consumer that loses a response sends the same cursor again.
 		}
 		o, page := c.requestPage(node, query)
 		for _, change := range page.Changes {
-			if change.Shard < part.first || change.Shard > part.last {
-				o.Status, o.Detail = statusMalformed, fmt.Sprintf("shard %d is not in %d-%d", change.Shard, part.first, part.last)
+			if change.Shard < part.First || change.Shard > part.Last {
+				o.Status, o.Detail = statusMalformed, fmt.Sprintf("shard %d is not in %d-%d", change.Shard, part.First, part.Last)
 			}
 		}
 		switch {
 		case o.Status == http.StatusGone && page.ResumeCursor != "" && rand.IntN(4) > 0:
-			failed, part.cursor = o, page.ResumeCursor
+			failed, part.Cursor = o, page.ResumeCursor
 		case o.Status == http.StatusGone:
 			failed, c.ranges = o, nil
 		case !o.isSuccessful():
 			failed = o
 		case merged == nil:
-			merged, part.cursor = o, page.Cursor
+			merged, part.Cursor = o, page.Cursor
 		default:
-			merged.Hits, merged.Return, merged.IsCaughtUp, part.cursor = append(merged.Hits, o.Hits...), o.Return, merged.IsCaughtUp && o.IsCaughtUp, page.Cursor
+			merged.Hits, merged.Return, merged.IsCaughtUp, part.Cursor = append(merged.Hits, o.Hits...), o.Return, merged.IsCaughtUp && o.IsCaughtUp, page.Cursor
 		}
 	}
 	if merged != nil {
 		merged.IsCaughtUp = merged.IsCaughtUp && failed == nil
 		merged.Total, merged.IsFinal = sizePerShard, isFinal && merged.IsCaughtUp
-		c.addOperations(merged)
+		operations = append(operations, merged)
 	}
 	if failed != nil {
-		c.addOperations(failed)
-		return fmt.Errorf("the feed of %s has failed: status %d %s", c.index, failed.Status, failed.Detail)
+		return append(operations, failed), fmt.Errorf("the feed of %s has failed: status %d %s", c.index, failed.Status, failed.Detail)
 	}
 	if !merged.IsCaughtUp {
-		return fmt.Errorf("the feed of %s has not caught up", c.index)
+		return operations, fmt.Errorf("the feed of %s has not caught up", c.index)
 	}
-	return nil
+	return operations, nil
 }
 
 // splitRange divides a random range. Both parts continue from its cursor.
 func (c *feedConsumer) splitRange() {
 	i := rand.IntN(len(c.ranges))
-	if part := c.ranges[i]; part.first < part.last && part.cursor != "" {
-		c.ranges[i].last = part.first + rand.IntN(part.last-part.first)
-		c.ranges = append(c.ranges, feedRange{c.ranges[i].last + 1, part.last, part.cursor})
+	if part := c.ranges[i]; part.First < part.Last && part.Cursor != "" {
+		c.ranges[i].Last = part.First + rand.IntN(part.Last-part.First)
+		c.ranges = append(c.ranges, feedRange{c.ranges[i].Last + 1, part.Last, part.Cursor})
 	}
 }
+
+func selectSizePerShard() int { return []int{1, 10, 100, 500}[rand.IntN(4)] }
 
 // followFeed reads pages until ctx ends. It sometimes pauses, so that the log is trimmed and documents expire meanwhile.
 func (c *feedConsumer) followFeed(ctx context.Context) {
 	for SleepFor(ctx, 100*time.Millisecond) {
-		_ = c.readPage(rand.IntN(len(c.client.URLs)), []int{1, 10, 100, 500}[rand.IntN(4)], false) // the record has the result
+		_ = c.readPage(rand.IntN(len(c.client.URLs)), selectSizePerShard(), false) // the record has the result
 		if rand.IntN(200) == 0 {
 			SleepFor(ctx, rand.N(2*shortRetention))
 		}

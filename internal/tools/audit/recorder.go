@@ -200,6 +200,9 @@ func (r *Recorder) StartLoad(ctx context.Context) error {
 		r.startClient(consumer.followFeed)
 		r.startClient(func(ctx context.Context) { r.runStartNowLoad(ctx, index) })
 	}
+	restarting := &restartingConsumer{feedConsumer: &feedConsumer{Recorder: r, index: r.getGroupIndex()}}
+	r.consumers = append(r.consumers, restarting.feedConsumer)
+	r.startClient(restarting.followFeedWithRestarts)
 	if r.options.DefersQueries {
 		return nil
 	}

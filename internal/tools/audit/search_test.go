@@ -93,11 +93,30 @@ func checkWithPorcupine(operations []*operation) bool {
 	}, history)
 }
 
+// copyReadResult gives one read the result of another, if there are two.
+func copyReadResult(random *rand.Rand, operations []*operation) {
+	reads := slices.DeleteFunc(slices.Clone(operations), (*operation).isWrite)
+	if len(reads) > 1 {
+		order := random.Perm(len(reads))
+		reads[order[0]].Status, reads[order[0]].revision = reads[order[1]].Status, reads[order[1]].revision
+	}
+}
+
 func TestSearchAgreesWithPorcupine(t *testing.T) {
+	t.Run("moved intervals", func(t *testing.T) { compareWithPorcupine(t, false, 20) })
+	t.Run("copied read result", func(t *testing.T) { compareWithPorcupine(t, true, 5) })
+}
+
+// compareWithPorcupine requires at least minPercent each of legal and of illegal histories.
+func compareWithPorcupine(t *testing.T, copiesReadResult bool, minPercent int) {
 	const historyCount = 20_000
 	legalCount := 0
 	for seed := range uint64(historyCount) {
-		operations := generateHistory(rand.New(rand.NewPCG(seed, 0)))
+		random := rand.New(rand.NewPCG(seed, 0))
+		operations := generateHistory(random)
+		if copiesReadResult {
+			copyReadResult(random, operations)
+		}
 		isLegal := checkWithPorcupine(operations)
 		if violation := findKeyViolation(operations); isLegal != (violation == "") {
 			t.Fatalf("seed %d: Porcupine returned %t, findKeyViolation %q, for %v", seed, isLegal, violation, operations)
@@ -107,7 +126,7 @@ func TestSearchAgreesWithPorcupine(t *testing.T) {
 		}
 	}
 	t.Logf("%d of %d histories are legal", legalCount, historyCount)
-	if legalCount < historyCount/5 || legalCount > historyCount*4/5 {
-		t.Errorf("%d of %d histories are legal, expected 20%% to 80%%", legalCount, historyCount)
+	if min(legalCount, historyCount-legalCount) < historyCount*minPercent/100 {
+		t.Errorf("%d of %d histories are legal, expected %d%% to %d%%", legalCount, historyCount, minPercent, 100-minPercent)
 	}
 }
