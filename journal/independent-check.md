@@ -386,7 +386,7 @@ The audit's checker stayed because it also covers histories, exports, the order 
 | More requests for a shard whose primary has a fault | `AddShardLoad`. The caller computes the shard, so the package needs no routing code. Only `chaos` calls it |
 | Updates without an upsert, repeated groups, groups that delete a pair, and an `_mget` of a group in flight | In the shared workload |
 | `result`, `found` and `_id` agree with the status; the bytes of an updated document; a repeated hit | In the shared checks, with altered responses and records as tests |
-| A consumer that is killed while it writes its file | One request in 20 is sent twice with the same cursor, which is what the server sees of that |
+| A consumer that is killed while it writes its file | One request in 20 is sent twice with the same cursor, which lacked the time until the restart. [It was later restored](tests/repro-scripts.md#the-checks-that-the-shared-package-had-lost) |
 | A snapshot every second, with deletions | `RunSnapshotSeries`, also as the scenario `snapshot-series` |
 | Porcupine's search and its `KEY.html` | Deleted. A test still compares the remaining search with Porcupine |
 | The `lifecycle` load of `syncset bench` | Still only in `chaos`, because that package imports the server's document code |

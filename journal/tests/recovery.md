@@ -44,7 +44,7 @@ With 3,000 shards on 6 nodes and 4 cores, a snapshot took 7.9 to 12.6 s with the
 
 **The 500 remains unexplained.** One write beside a log copy got it after its timeout, while the machine was overloaded, and the logs show no cause. Neither 24 repetitions showed it, nor 3,862 more writes in eight clusters
 that shared one core with 60 busy processes. It is the documented answer if a log copy's node stalls for the whole timeout and no other node is free. Cause 3 could also give it, if the load made the primary look isolated.
-[A later test](recovery-and-full-disks.md) did not reproduce it either.
+[A later test](recovery-and-full-disks.md) did not reproduce it either. [A third](repro-scripts.md#the-500) reproduced every symptom with a stalled disk on an overloaded node.
 
 ## Not changed
 
