@@ -45,10 +45,9 @@ type indexedSearch struct {
 	scans       []*query.IndexScan
 
 	openedCopy
-	// candidates has, by their index in Copies, the open copies that have had a hit or are in deferred. Most hits are displaced by those
+	// candidates has, by their index in Copies, the open copies that have had a hit. Most hits are displaced by those
 	// of later copies, so the sources are read last.
 	candidates map[int]openedCopy
-	deferred   []deferredCopy
 	summary    *postings.Summary
 	// segment is nil while the source is the run at runIndex.
 	segment  *bufferSegment
@@ -62,14 +61,6 @@ type openedCopy struct {
 	view    view
 	buffers []indexedBuffer
 }
-
-// deferredCopy is a copy whose write buffers have been searched, but whose runs have not, except the one at searchedRunIndex.
-type deferredCopy struct {
-	copyIndex, searchedRunIndex int
-	scan                        *query.IndexScan
-}
-
-const noRunIndex = -1
 
 // SignalDefinitions must follow a change of the results of Options.GetDefinitions.
 func (e *Engine) SignalDefinitions() {
@@ -155,9 +146,6 @@ func (s *indexedSearch) searchCopies() error {
 			return s.engine.handleReadError(s.Copies[i], err)
 		}
 	}
-	if err := s.searchDeferredRuns(); err != nil {
-		return s.engine.handleReadError(s.Copies[s.collector.CopyIndex], classifyPostingError(err))
-	}
 	if s.IsBounded && s.collector.IsWorkExhausted() {
 		return ErrNeedsScan
 	} else if s.Read.OmitsSource || s.collector.HasFailed() {
@@ -194,62 +182,20 @@ func (s *indexedSearch) searchCopy(copyIndex int) (err error) {
 			err = s.collector.AddSource(scan, s)
 		}
 	}
-	if s.collector.IsBoundedByHits(scan) {
-		s.deferred = append(s.deferred, deferredCopy{copyIndex: copyIndex, searchedRunIndex: noRunIndex, scan: scan})
-	} else if err == nil {
-		err = s.searchRuns(scan, noRunIndex)
-	}
-	return classifyPostingError(err)
-}
-
-// searchDeferredRuns follows the write buffers of all copies, whose hits let it skip most runs. A seek costs more than
-// dozens of postings, so the count takes its matches from the largest runs first.
-func (s *indexedSearch) searchDeferredRuns() (err error) {
-	for i := 0; i < len(s.deferred) && err == nil && !s.collector.HasFailed() && s.collector.IsCounting(); i++ {
-		deferred := &s.deferred[i]
-		s.openedCopy, s.collector.CopyIndex = s.candidates[deferred.copyIndex], deferred.copyIndex
-		if s.view.tables.GetRunCount() > 0 {
-			deferred.searchedRunIndex = s.view.tables.FindLargestRun()
-			err = s.searchRun(deferred.scan, deferred.searchedRunIndex)
+	for s.segment, s.runIndex = nil, tables.GetRunCount()-1; s.runIndex >= 0 && err == nil; s.runIndex-- {
+		if s.summary = tables.GetPostingSummary(s.runIndex, id, s.view.state.ExpiryHorizon); s.summary != nil {
+			err = s.collector.AddSource(scan, s)
 		}
 	}
-	for i := 0; i < len(s.deferred) && err == nil && !s.collector.HasFailed(); i++ {
-		deferred := &s.deferred[i]
-		s.openedCopy, s.collector.CopyIndex = s.candidates[deferred.copyIndex], deferred.copyIndex
-		err = s.searchRuns(deferred.scan, deferred.searchedRunIndex)
-	}
-	return err
-}
-
-// searchRuns searches the current copy's runs except the one at skippedRunIndex, newest first.
-func (s *indexedSearch) searchRuns(scan *query.IndexScan, skippedRunIndex int) (err error) {
-	for runIndex := s.view.tables.GetRunCount() - 1; runIndex >= 0 && err == nil; runIndex-- {
-		if runIndex != skippedRunIndex {
-			err = s.searchRun(scan, runIndex)
-		}
-	}
-	return err
-}
-
-func (s *indexedSearch) searchRun(scan *query.IndexScan, runIndex int) error {
-	s.segment, s.runIndex = nil, runIndex
-	if s.summary = s.view.tables.GetPostingSummary(runIndex, scan.Definition.ID, s.view.state.ExpiryHorizon); s.summary == nil {
-		return nil
-	}
-	return s.collector.AddSource(scan, s)
-}
-
-func classifyPostingError(err error) error {
 	if errors.Is(err, postings.ErrMalformed) {
 		return storage.ClassifyReadError(err)
 	}
 	return err
 }
 
-// releaseCopy closes the current copy, unless it is deferred or has added hits that need their sources.
+// releaseCopy closes the current copy, unless it has added hits that need their sources.
 func (s *indexedSearch) releaseCopy(copyIndex, previousHitCount int) {
-	isDeferred := len(s.deferred) > 0 && s.deferred[len(s.deferred)-1].copyIndex == copyIndex
-	if !isDeferred && (s.Read.OmitsSource || s.collector.GetAddedHitCount() == previousHitCount) {
+	if s.Read.OmitsSource || s.collector.GetAddedHitCount() == previousHitCount {
 		s.view.closeView()
 		return
 	}

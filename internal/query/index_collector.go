@@ -116,14 +116,9 @@ func (c *IndexCollector) GetAddedHitCount() int {
 	return c.top.addedCount
 }
 
-// IsCounting reports whether a match matters even if it is no hit.
-func (c *IndexCollector) IsCounting() bool {
+// isCounting reports whether a match matters even if it is no hit.
+func (c *IndexCollector) isCounting() bool {
 	return c.totalCount < c.sufficientCount
-}
-
-// IsBoundedByHits reports whether better hits reduce the part of scan that later sources read.
-func (c *IndexCollector) IsBoundedByHits(scan *IndexScan) bool {
-	return scan.isOrdered && c.top.limit > 0 && c.sufficientCount != math.MaxUint64
 }
 
 // chargeWork reports whether the query continues.
@@ -136,7 +131,7 @@ func (c *IndexCollector) chargeWork(work int) bool {
 	} else if done := c.pacedWork - c.evaluator.RemainingWork; done >= paceWork && c.Pace != nil && c.readError == nil {
 		c.pacedWork, c.readError = c.evaluator.RemainingWork, c.Pace(done)
 	}
-	return c.err == nil && c.readError == nil && (c.IsCounting() || c.top.limit > 0)
+	return c.err == nil && c.readError == nil && (c.isCounting() || c.top.limit > 0)
 }
 
 // AddSource evaluates the documents of scan in source. It returns the errors of source and of Pace.
@@ -185,7 +180,7 @@ func (c *IndexCollector) AddSource(scan *IndexScan, source PostingSource) error 
 // needsMissingValues reports whether a document without a value of the first sort clause can change the result.
 func (c *IndexCollector) needsMissingValues() bool {
 	component, afterKey := appendSortComponent(nil, c.evaluator.plan.Sort[0], nil), c.evaluator.plan.AfterKey
-	return c.IsCounting() || c.top.isCandidate(component) && bytes.Compare(component, afterKey[:min(len(component), len(afterKey))]) >= 0
+	return c.isCounting() || c.top.isCandidate(component) && bytes.Compare(component, afterKey[:min(len(component), len(afterKey))]) >= 0
 }
 
 func (c *IndexCollector) isDescending() bool {
@@ -209,7 +204,7 @@ func (c *IndexCollector) updateBounds() {
 
 // narrowRange returns the part of selected that can still change the result.
 func (c *IndexCollector) narrowRange(selected componentRange, isOrdered bool) componentRange {
-	if !isOrdered || c.IsCounting() {
+	if !isOrdered || c.isCounting() {
 		return selected
 	} else if !bytes.Equal(c.boundsKey, c.top.worstKey) {
 		c.updateBounds()
@@ -226,7 +221,7 @@ func (c *IndexCollector) scanRange(prefix []byte, selected componentRange, isOrd
 		}
 		c.start, c.end = append(append(c.start[:0], prefix...), selected.start...), append(append(c.end[:0], prefix...), selected.end...)
 		err := c.source.ScanRange(c.start, c.end, isReverse, func(key, value []byte) bool {
-			if isOrdered && !c.IsCounting() {
+			if isOrdered && !c.isCounting() {
 				narrowed, suffix := c.narrowRange(selected, true), key[len(prefix):]
 				if isBelow := bytes.Compare(suffix, narrowed.start) < 0; isBelow || bytes.Compare(suffix, narrowed.end) >= 0 {
 					needsSeek = isBelow != isReverse
@@ -260,7 +255,7 @@ func (c *IndexCollector) addPosting(key, value []byte) error {
 	}
 	isCovered, document := c.scan.isCovering && p.Flags&(postings.FlagHasSiblings|postings.FlagOverflows) == 0, p.BuildDocument()
 	if isCovered {
-		if c.setValues(); !c.evaluator.matchesFilter(c.evaluator.plan.Filter) || !c.IsCounting() && !c.isCandidate(&document) {
+		if c.setValues(); !c.evaluator.matchesFilter(c.evaluator.plan.Filter) || !c.isCounting() && !c.isCandidate(&document) {
 			return nil
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func (c *IndexCollector) GetScrollName(scan *IndexScan) string {
 	compiled := c.evaluator.plan
 	dependsOnSource := func(clause *plan.SortClause) bool { return !c.evaluator.planFields[clause.Field].IsInKey() }
-	if compiled.ScrollNumber == 0 || scan.isOrdered || c.top.limit == 0 || c.IsCounting() || slices.ContainsFunc(compiled.Sort, dependsOnSource) {
+	if compiled.ScrollNumber == 0 || scan.isOrdered || c.top.limit == 0 || c.isCounting() || slices.ContainsFunc(compiled.Sort, dependsOnSource) {
 		return ""
 	}
 	// A client can change everything in a scroll id, and an update of the mappings changes the fields.

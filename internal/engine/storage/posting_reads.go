@@ -28,16 +28,6 @@ func (v *View) GetRunCount() int {
 	return len(v.version.runs)
 }
 
-// FindLargestRun returns the index of the run with the most documents, or zero without a run.
-func (v *View) FindLargestRun() (runIndex int) {
-	for i, r := range v.version.runs {
-		if r.LiveCount >= v.version.runs[runIndex].LiveCount {
-			runIndex = i
-		}
-	}
-	return runIndex
-}
-
 // GetFlushedSeqNo returns the seq_no of the last entry that the view includes.
 func (v *View) GetFlushedSeqNo() uint64 {
 	return v.version.state.Applied.SeqNo
