@@ -104,9 +104,34 @@ It keeps a record of every recent write of each copy. [The records now take a si
 
 The newest scans missed 100 ms only in the run directly after the fill. In a local profile, half of a node's time went to scans of runs' postings, probably to count the first 10,000 matches. That was not changed.
 
+### With compact histories
+
+One run of `66ad66ef` with the default budget filled at 138,000 writes/s and 101 µs each. **The searches directly after it still missed the target by far.** At 20 a second, the p99 was 2.9 s for an order, and 12.9 and then 1.6 s for the newest scans.
+The processes used about 6 cores meanwhile, instead of 22, so searches probably waited for their two workers on each node. After a restart and about two minutes of merges, the newest scans had a p99 of 34 to 46 ms.
+
+The profiles below are from four busy cores, with a descriptor limit of 20,000.
+
+| Search | Setup | Largest cost |
+|---|---|---|
+| The first after a fill | 20 million scans without replicas, 3 GiB for each of three nodes | 96% of its CPU time indexes the write buffers, on one thread |
+| The newest scans of the smallest depot | 10 million in three copies, 2 GiB | The default total: 1,730 seeks and 48 ms, against 379 and 21 ms with `track_total_hits: false`. The largest depot took 166 seeks |
+| The newest scans with the default budget | 12 million in 3,000 copies on one node | 65% opens tables. Small write buffers had left 68,000 files, of which 2,500 could stay open. The live heap was 522 MB |
+
+We guessed that searches wait for the slots of background jobs. In two traces, such waits took about 1% of their time.
+
+**Another order of sources gained nothing, and was reverted** by the commit after "Search the write buffers of all copies before their runs". It searched all write buffers, then each copy's largest run until the count sufficed, and then the other runs.
+In the second setup, four depots took 85, 212, 717 and 1,505 seeks instead of 166, 563, 1,094 and 1,730. But the smallest depots set the p99, and the order keeps every copy's view open.
+
+| The newest scans, alternating restarts on the same data, ms | Before | With that order |
+|---|---|---|
+| p50 with 20 million scans and eight cores for each node. Merges ran during the first three runs | 62, 27, 27 | 36, 26, 24 |
+| p99 | 118, 34, 36 | 71, 64, 83 |
+| p99 in the third setup | 344, 328, 302 | 370, 360, 323 |
+
 ## What remains
 
 - The first search after a long time without one indexes all write buffers of the primaries. Directly after the fill of 20 million, it took 4.6 s on the four cores, and the next 60 searches had a p99 of up to 236 ms beside the merges.
 - A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
-- A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy.
+- A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy, and half of the files.
+- The count of a rare value takes a seek for every two or three matches. A count for each value in a run's summary would spare those seeks, but needs a new format and the number of replaced documents.
 - The planner has no statistics, so the order of the entries decides among unrelated ones.

@@ -24,5 +24,6 @@ Encoding and decoding cost about 70 ns for each write. With many copies, fewer c
 
 **What remains.** The sum still grows with the number of copies, by at most 66 KB each below 500 writes/s, as [the manual's figure for a copy](../../docs/reference/sizing.md#memory-and-descriptors) allows.
 That node's live heap was still 730 MB under 24 clients with batches of 10,000, and the collector took 36% of its CPU time. The log's summaries of segments had 49 MB of it, and the timelines 44 MB. Both also grow with the copies.
+The benchmark's fill is now three times as fast with the default budget, but [its searches directly afterwards still take seconds](../secondary-indexes.md#with-compact-histories).
 
 **Tests.** `TestHistoriesOfManyCopiesTakeLessThanAQuarterOfTheDefaultBudget` fails without the fix. `TestWriteListsMatchSlices` compares the lists with slices, and six mutations cover the history's rules.
