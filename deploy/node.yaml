@@ -7,6 +7,7 @@ controllers:
   - controller3.db.example.net:9400
   - controller4.db.example.net:9400
   - controller5.db.example.net:9400
+  - controller6.db.example.net:9400
 http-listen: 0.0.0.0:9200
 http-advertise: https://node1.db.example.net:9200
 transport-listen: 0.0.0.0:9300

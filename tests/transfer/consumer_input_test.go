@@ -53,7 +53,7 @@ func TestDocumentedConsumersAcceptUnusualDocuments(t *testing.T) {
 	f.takeSnapshot("first")
 
 	f.runProcedure(scripts[0], `"result":"updated"`, "SCAN="+scanID, "PARCEL="+parcel)
-	f.RequireNoError(os.WriteFile(filepath.Join(f.directory, "customer.txt"), []byte("7"), 0o600))
+	f.RequireNoError(os.WriteFile(filepath.Join(f.directory, "customer.txt"), []byte("\ufeff7\r\n"), 0o600))
 	f.runProcedure(scripts[1], "false\n0\n")
 	f.waitForInvoices("|2\n{\"id\":[1,true]}|1\nÅse \"O'Neil\" 😀|1\n")
 	f.restoreSnapshot("first")

@@ -87,7 +87,7 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 	}
 	if names := response.Get("shadowed_users"); names.Raw != m.shadowedNames {
 		m.shadowedNames = names.Raw
-		logShadowedUsers(names, "users are not replicated, because the standby's cluster has different ones of the same names; delete them there unless that is intended")
+		logShadowedUsers(names, "some users are not replicated, because the standby's cluster has different ones of the same names; delete them there unless that is intended")
 	}
 	m.targetDigest = target.Digest
 	return nil
