@@ -70,14 +70,15 @@ measure_saturation() {
 	done
 }
 
+# measure_searches MEMORY_BUDGET STEP...
 measure_searches() {
-	TMPDIR=/dev/shm CORES=8 timeout 240 benchmarks/queries/run.sh "${large_index_flags[@]}" \
-		create index fill order newest writes writes+newest writes+order writes writes+build 2>&1 | grep -v 'scans after'
+	TMPDIR=/dev/shm CORES=8 DEV_FLAGS=--node-flag=--memory-budget=$1 timeout 270 benchmarks/queries/run.sh "${large_index_flags[@]}" \
+		create index fill order newest "${@:2}" 2>&1 | grep -v 'scans after'
 }
 
 # measure_search_cpu_time SCRIPT STEP... uses no replicas and a rate that OpenSearch sustains.
 measure_search_cpu_time() {
-	TMPDIR=/dev/shm CORES=8 HEAP=8g timeout 540 "benchmarks/queries/$1" "${large_index_flags[@]}" -replicas 0 -search-rate 2 -duration 8s -warm-up 30s \
+	TMPDIR=/dev/shm CORES=8 HEAP=8g DEV_FLAGS=--node-flag=--memory-budget=8GiB timeout 540 "benchmarks/queries/$1" "${large_index_flags[@]}" -replicas 0 -search-rate 2 -duration 8s -warm-up 30s \
 		"${@:2}" order newest order newest order newest 2>&1 | grep -v 'scans after'
 }
 
@@ -134,7 +135,8 @@ for step; do
 	touch-memory) touch_memory ;;
 	latency) measure_latency ;;
 	saturation) measure_saturation ;;
-	searches) measure_searches ;;
+	searches) measure_searches 8GiB writes writes+newest writes+order writes writes+build ;;
+	small-budget-searches) measure_searches 1GiB order newest ;;
 	search-cpu-time) measure_search_cpu_time run.sh create index fill ;;
 	opensearch-cpu-time) measure_search_cpu_time run-opensearch.sh create fill refresh warm ;;
 	index-cost) measure_index_cost ;;

@@ -13,7 +13,7 @@ benchmarks/release.sh /tmp/release STEP    # three times for each step
 - One generator, that of the measured commit, drives all versions. `c6ed4e5` has no retention, so its index has none, which spares it work. It also has no atomic groups, and treats them as ordinary batches.
 - "Saturating single requests" means `peak` on 4,000 connections.
 - The standby's cost is that of `BenchmarkSourceCost`, since `BenchmarkSlice` [has a bias](standby.md#the-sources-cpu-time-and-a-catch-up-from-beyond-the-log). Every phase's lag counts, and every catch-up after an outage.
-- The searches run with the default memory budget. The first search after the fill is reported apart.
+- The searches run with a memory budget of 8 GiB, the size of OpenSearch's heap, because they still took seconds with the default of 1 GiB on this small disk. The first search after the fill is reported apart.
 - An hour of machine time was available. So the slice has 110 s of load and 1.5 GB per node, instead of 300 s and 10 GB. A miss there is a miss, but a pass would not prove the target.
 
 ## The rehearsal
