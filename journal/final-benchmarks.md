@@ -31,3 +31,6 @@ One run of most steps, at `7cbba80c`, tested the script. These figures do not co
 
 The first runs on a new machine waited a hundred times longer for the host than the later ones, as [earlier series](standby.md#three-more-runs) had. The probable cause is that the host allocates a guest's memory at its first use.
 The step `touch-memory` therefore precedes the runs.
+
+With it, the first run of a second rehearsal, at `9ed404d7`, waited 1 s. Its searches had a p99 of 34 and 51 ms. Writes had one of 3.9 ms alone and 3.6 and 2.9 beside floods, and of 2.7 alone and 5.5 beside a build.
+`overload` gave 0.84, 0.74 and 0.43, and a crashed rack 75 ms through gateways. The peers only ran for half a second per row, to test their installation.
