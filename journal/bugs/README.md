@@ -23,6 +23,7 @@ Recovery compared terms, lengths or timestamps, which two histories can share. [
 - [`recover-cluster` took a restore's flushed no-op for a write](recovery-names-restarted-restore.md)
 - [`recover-cluster` named the copies of a restarted restore as diverged](recovery-names-restored-partition.md)
 - [A second `recover-cluster` asks for `--accept-data-loss`](second-recovery-asks-for-data-loss.md)
+- [`recover-cluster` dropped the unmarked writes of a later term without asking](recovery-drops-unmarked-later-term.md)
 - [recover-cluster preferred a diverged history](recovery-prefers-forked-history.md)
 - [recover-cluster called moved copies missing](recovery-refuses-after-move.md)
 - [A restore after undetected old disks made a feed consumer skip documents](restore-after-undetected-old-disks-skips-changes.md)

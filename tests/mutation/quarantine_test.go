@@ -53,6 +53,9 @@ func init() {
 		{name: "prove a write uncommitted by its own term", scenario: "recovery_names_lost_unmarked_write", patches: []patch{
 			{unverifiedTermSource, "earlier.LastTerm <= stored.LastTerm", "earlier.LastTerm < stored.LastTerm"},
 		}},
+		{name: "prove a write uncommitted by an earlier term", scenario: "recovery_names_unmarked_write_of_later_term", patches: []patch{
+			{unverifiedTermSource, "stored.LastTerm < primary.LastTerm && ", ""},
+		}},
 		{name: "evict unproven suffixes", scenario: "quarantine_after_two_old_disks", patches: []patch{
 			{suffixReviewSource, "return h.Class == Routine", "return h.Class != Pending"},
 		}},

@@ -113,14 +113,16 @@ func (c *checker) checkClass(saved *suffix.Suffix) {
 }
 
 // checkUnnamedCopy verifies that a recovery without risks continues from a log with each acknowledged write of a reported copy
-// that an unverified term has followed, even if the copy has no commit mark for it.
+// that an unverified term has followed, or whose term that log has not reached, even if the copy has no commit mark for it.
 func (c *checker) checkUnnamedCopy(report *protocol.CopyReport, log, chosen copyLog) {
 	saved := c.world.collection.newestState.GetShard(report.ShardId)
 	if report.IsDamaged || report.LastTerm < saved.GetHistoryId() || c.world.hasForkedControlPlane || saved.GetIsRestoring() {
 		return
 	}
 	for n := log.last; n != nil && n.entry.SeqNo > report.CommittedSeqNo && !chosen.last.startsWith(n); n = n.previous {
-		if position := n.entry.Position; position.Term < saved.GetUnverifiedTerm() && position.SeqNo <= report.UnmarkedWriteSeqNo {
+		position := n.entry.Position
+		isInLaterTerm := chosen.last != nil && chosen.last.entry.Term < position.Term
+		if (position.Term < saved.GetUnverifiedTerm() || isInLaterTerm) && position.SeqNo <= report.UnmarkedWriteSeqNo {
 			if c.world.countEvent("write proven across an unverified term"); c.acknowledgedWrites[acknowledgedWrite{report.ShardId, position}] {
 				reportViolation("P1", "recovery names no risk, and loses the acknowledged write %s of copy %d", position, report.CopyId)
 			}

@@ -37,7 +37,8 @@ func (e *editor) recordUnverifiedTerm(shard *protocol.Shard, previousTerm uint64
 // isProvenUncommitted reports whether shard shows that no primary has committed an entry of entryTerm that stored has and primary lacks.
 //
 // The primary of a range's last term had every entry that was committed in that range. If the log of primary continues from
-// that term, it has all such entries of the terms before it.
+// that term, it has all such entries of the terms before it. A primary that does not end in a later term than stored proves
+// nothing: rankCopies prefers such a log if the copies have diverged.
 func isProvenUncommitted(shard *protocol.Shard, entryTerm uint64, stored, primary reportedCopy) bool {
 	unverifiedTerm := shard.UnverifiedTerm
 	for _, earlier := range slices.Backward(shard.EarlierTermRanges) {
@@ -49,7 +50,7 @@ func isProvenUncommitted(shard *protocol.Shard, entryTerm uint64, stored, primar
 		}
 		unverifiedTerm = earlier.FirstTerm
 	}
-	return unverifiedTerm <= entryTerm && primary.LastTerm <= shard.ResolveHandoff().PrimaryTerm
+	return unverifiedTerm <= entryTerm && stored.LastTerm < primary.LastTerm && primary.LastTerm <= shard.ResolveHandoff().PrimaryTerm
 }
 
 // findTermBefore returns the highest term of history below term, or zero.

@@ -129,6 +129,26 @@ func TestRecoveryProvesUnmarkedWritesAcrossUnverifiedTerms(t *testing.T) {
 	}
 }
 
+// Copy 1 has committed the writes 9 and 10 of term 1. The others have lost them, and end with the unmarked write 10 of term 2.
+func TestRecoveryReportsUnmarkedWritesOfALaterTermThanThePrimaryHas(t *testing.T) {
+	base := newFixture(t, 2).state
+	base.GetShard(1).PrimaryTerm, base.GetShard(1).UnverifiedTerm = 2, 2
+	reports := buildReports(base)
+	for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
+		report := reports[nodeID].Copies[0]
+		report.LastTerm, report.LastSeqNo, report.CommittedSeqNo, report.TermStarts = 1, 10, 10, []*protocol.TermStart{{Term: 1, SeqNo: 1}}
+		if nodeID > 1 {
+			report.LastTerm, report.CommittedSeqNo, report.CommittedWriteSeqNo, report.UnmarkedWriteSeqNo = 2, 9, new(uint64(8)), 10
+			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: 2, SeqNo: 9})
+		}
+	}
+	recovery := cluster.RecoverState(base, reports, 0)
+	shard := recovery.State.GetShard(1)
+	if shard.PrimaryCopyId != 1 || len(recovery.Risks) != 2 || !shard.IsCopyKept(2, 2) || !shard.IsCopyKept(3, 3) {
+		t.Errorf("risks=%q and shard={%v}, expected primary copy 1, and the others to be named and kept", recovery.Risks, shard)
+	}
+}
+
 func TestShardKeepsTheLatestTermRanges(t *testing.T) {
 	f := newFixture(t, 2)
 	for range 6 {
