@@ -2,11 +2,15 @@ package controller
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
+
+	"github.com/hashicorp/raft"
 )
 
 // delayCommits adds delay to each transaction of the controller's database.
@@ -50,17 +54,29 @@ func TestElectionWithASlowVoterSucceedsWithoutRetries(t *testing.T) {
 	const syncLatency = 240 * time.Millisecond // Below wire.SlowSyncLatency, so that no transfer raises the term.
 	g := startGroup(t, 3)
 	g.waitForVoters()
-	leader := g.waitForLeader()
-	slow := g.controllers[(leader+1)%3]
+	slow := g.controllers[(g.waitForLeader()+1)%3]
+	// The slow controller only votes, as if its log were behind.
+	slow.getMember().elections.backoff.suspendElections(&electionSuspension{Term: math.MaxUint64, Duration: testTimeout})
 	slow.getMember().syncs.injectedDelay.Store(int64(syncLatency))
 	waitUntil(t, "the controller has measured its disk", func() bool { return slow.getMember().syncs.getLatency() >= syncLatency })
 	delayCommits(t, slow, 2*syncLatency)
-	firstTerm := slow.getMember().raft.CurrentTerm()
-	// The slow controller only votes, as if its log were behind.
-	slow.getMember().elections.backoff.suspendElections(&electionSuspension{Term: firstTerm, Duration: testTimeout})
+	leader := g.waitForLeader()
+	firstTerm := g.controllers[leader].getMember().raft.CurrentTerm()
+	// Only the elections up to the first won one count, because a pause of the process can end that leader's lease.
+	var firstWonTerm atomic.Uint64
+	for _, c := range g.controllers {
+		instance := c.getMember().raft
+		instance.RegisterObserver(raft.NewObserver(nil, false, func(observation *raft.Observation) bool {
+			if observation.Data == raft.Leader {
+				firstWonTerm.CompareAndSwap(0, instance.CurrentTerm())
+			}
+			return false
+		}))
+	}
 	g.stopControllers(leader)
-	// One split vote is possible.
-	if electionCount := g.controllers[g.waitForLeader()].getMember().raft.CurrentTerm() - firstTerm; electionCount > 2 {
+	g.waitForLeader()
+	// An election can overlap the leader's stop.
+	if electionCount := int64(firstWonTerm.Load() - firstTerm); electionCount > 2 {
 		t.Fatalf("electionCount=%d, expected at most 2", electionCount)
 	}
 }
