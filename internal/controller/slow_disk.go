@@ -112,7 +112,8 @@ func (l *leadership) transferIfDiskIsSlow(probes []memberProbe) {
 	}
 	// A controller with a slow disk loses elections, so transferIfUnreachable could not undo the transfer.
 	sessionCount, _ := l.countActiveSessions()
-	fastProbes = slices.DeleteFunc(fastProbes, func(probe memberProbe) bool { return int(probe.Status.ConnectedNodeCount) < sessionCount })
+	nodeCount := max(sessionCount, l.controller.countSearchingNodes()) // A new leader has no sessions yet.
+	fastProbes = slices.DeleteFunc(fastProbes, func(probe memberProbe) bool { return int(probe.Status.ConnectedNodeCount) < nodeCount })
 	if len(fastProbes) == 0 {
 		return
 	}

@@ -66,3 +66,18 @@ func TestLeaderWithSlowDiskHandsOverOnlyToAControllerThatTheNodesReach(t *testin
 	}
 	node.putSetting("key", "value")
 }
+
+// A new leader compares the disks before the nodes that ask it for a leader have opened their sessions.
+func TestLeaderWithSlowDiskWaitsForTheNodesThatAskOnlyIt(t *testing.T) {
+	g := startGroup(t, 3)
+	g.waitForVoters()
+	leader := g.controllers[g.waitForLeader()]
+	leader.queryTimes.Store(&nodeConnection{}, time.Now().Add(time.Hour))
+	syncs := &leader.getMember().syncs
+	syncs.injectedDelay.Store(int64(2 * wire.SlowSyncLatency))
+	waitUntil(t, "the leader's disk is slow", func() bool { return syncs.getLatency() >= wire.SlowSyncLatency })
+	time.Sleep(3 * membershipInterval)
+	if !syncs.getNextTransferTime().IsZero() {
+		t.Fatal("the leader has attempted a transfer, although the node reaches no follower")
+	}
+}

@@ -16,3 +16,12 @@ The successor must have heard as many nodes as the leader does. The write then t
 
 **Cost.** One small frame per second, node and follower, and a field in `ControllerStatus`. The handover needs cluster version 4, because an earlier leader could take a repeated frame for a heartbeat.
 A slow leader stays if one of its nodes reaches no fast controller.
+
+## A new leader did the same
+
+**Found by** `TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther`, which failed in 2 of 12 runs while its process was paused repeatedly.
+The slow controller took over because the node reached no other, and handed the leadership back within 20 ms.
+
+**Cause.** A new leader compares the disks at once, often before any node has opened a session. Every successor has heard as many as zero nodes.
+
+**Fix.** The nodes that have asked this controller for a leader within a second count too. `TestLeaderWithSlowDiskWaitsForTheNodesThatAskOnlyIt` fails without that.
