@@ -133,7 +133,9 @@ func (f *fixture) requireRefusedFinalization(node *devcluster.Process, outdated 
 		if err == nil {
 			f.t.Fatalf("finalize-upgrade succeeded while %s runs the previous release", outdated.Name)
 		}
-		if !strings.Contains(err.Error(), string(outdated.Role)+" "+outdated.Name) {
+		// A paused gateway cannot replace a session that an election has ended. The nodes then report only its host.
+		isKnownByHost := outdated.Role == devcluster.RoleGateway && !outdated.IsActive() && strings.Contains(err.Error(), "a gateway at 127.")
+		if !isKnownByHost && !strings.Contains(err.Error(), string(outdated.Role)+" "+outdated.Name) {
 			return fmt.Errorf("expected a refusal that names %s: %w", outdated.Name, err)
 		}
 		return nil
