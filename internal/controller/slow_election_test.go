@@ -84,6 +84,13 @@ func TestElectionWithASlowVoterSucceedsWithoutRetries(t *testing.T) {
 func TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther(t *testing.T) {
 	const syncLatency = 250 * time.Millisecond
 	g := startGroup(t, 3)
+	// Each election restarts unreachableLeaderTimeout, so a pause of the process must not cause one.
+	// The slow controller still needs twice this timeout to store its vote.
+	g.stopControllers(0, 1, 2)
+	for index := range g.options {
+		g.options[index].ElectionTimeout = 3 * syncLatency
+	}
+	g.startControllers(0, 1, 2)
 	node := g.startRegisteredNode()
 	g.waitForVoters()
 	slowIndex := (g.waitForLeader() + 1) % 3
