@@ -71,10 +71,10 @@ func TestJavaScriptScrollHelperAndElasticdumpSurviveANodeFailure(t *testing.T) {
 	writeLargeScans(cluster, 0)
 
 	// Each victim has the primary of the shard that is read last. The first one also serves the client.
-	victim, survivors := cluster.RequireCopies("scans", 5)
+	victim, survivors := cluster.RequireAllCopies("scans", 5)
 	requireWholeIndex(t, cluster, victim.Kill, "javascript/reader.js", victim.URL, survivors[0].URL)
 	cluster.RequireNoError(victim.Start())
 	cluster.RequireGreen()
-	victim, survivors = cluster.RequireCopies("scans", 5)
+	victim, survivors = cluster.RequireAllCopies("scans", 5)
 	requireWholeIndex(t, cluster, victim.Kill, elasticdumpPath, "--input="+survivors[0].URL+"/scans", "--output=$", "--limit=1000")
 }

@@ -18,7 +18,7 @@ func TestQueryReflectsAcknowledgedWritesOnEveryNodeAndAfterAFailover(t *testing.
 	cluster := testcluster.Start(t, devcluster.Options{ControllerCount: 1})
 	cluster.RequireIndex("scans", 1, 2)
 	cluster.RequireGreen()
-	primary, replicas := cluster.RequireCopies("scans", 0)
+	primary, replicas := cluster.RequireAllCopies("scans", 0)
 	client := apitest.NewClient(t, replicas[0].URL)
 	client.RequireStatus(200, "PUT /scans/_mapping", `{"properties":{"number":{"type":"long"}}}`)
 	var bulk strings.Builder

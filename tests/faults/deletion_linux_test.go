@@ -23,7 +23,7 @@ func addObservationTimeout(path string) string {
 // splitNodes returns the members of the index's first shard, the primary first, and the other nodes.
 func (f *fixture) splitNodes(index string) (members, others processes) {
 	f.t.Helper()
-	primary, replicas := f.RequireCopies(index, 0)
+	primary, replicas := f.RequireAllCopies(index, 0)
 	members = append(processes{primary}, replicas...)
 	return members, slices.DeleteFunc(slices.Clone(f.GetNodes()), func(node *devcluster.Process) bool { return slices.Contains(members, node) })
 }

@@ -29,7 +29,7 @@ func TestLogCopyOnAFullDiskIsReplaced(t *testing.T) {
 	f.RequireIndex("scans", 1, 2)
 	f.writeHalfMiBDocuments(0, 24)
 	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It erases the log, so a rebuild needs a snapshot.
-	_, replicas := f.RequireCopies("scans", 0)
+	_, replicas := f.RequireAllCopies("scans", 0)
 	devcluster.KillAll(replicas...)
 	f.writeHalfMiBDocuments(24, 1)
 	getLogCopyNames := func() []gjson.Result {

@@ -39,7 +39,7 @@ func TestReplyWaitsForRemovalAndStaleCopyIsNotPromoted(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Options{})
 	f.requireConvergence()
-	primary, replicas := f.RequireCopies(workloadIndex, 0)
+	primary, replicas := f.RequireAllCopies(workloadIndex, 0)
 	stale, current := replicas[0], replicas[1]
 	path := getDocumentPath(0, "scan", 50*time.Second)
 
@@ -95,7 +95,7 @@ func TestDeposedPrimaryServesNothing(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	path := getDocumentPath(0, "scan", 50*time.Second)
 	f.RequireStatus(http.StatusCreated, http.MethodPut, path, `{"status":"in transit"}`)
-	deposed, replicas := f.RequireCopies(workloadIndex, 0)
+	deposed, replicas := f.RequireAllCopies(workloadIndex, 0)
 	heal := f.network.BlockBothWays(processes{deposed}, f.GetProcesses())
 	f.requireNodeStatus(replicas[0], http.MethodPut, path, scanSource, http.StatusOK)
 

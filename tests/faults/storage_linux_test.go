@@ -201,7 +201,7 @@ func TestWritesResumeWhenTheSourceDiskHangsDuringASnapshot(t *testing.T) {
 	f := startStorageFixture(t)
 	f.restartNodes(func() {})
 	f.RequireGreen()
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	f.RequireNoError(replicas[1].Wipe())
 	injection := f.disks.Inject(primary, diskfault.Fault{Effect: diskfault.Hang, IsTrigger: isTableRead})
 	defer injection.End()
@@ -220,7 +220,7 @@ func TestWritesResumeWhenTheSourceDiskHangsDuringASnapshot(t *testing.T) {
 
 func TestFullDiskIsNamedAndItsLogIsTrimmed(t *testing.T) {
 	f := startStorageFixture(t, "--log-retention-size=1GiB")
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	countSegments := func() int {
 		paths, err := filepath.Glob(filepath.Join(primary.DataDirectory, "log", "*.log"))
 		f.RequireNoError(err)
@@ -249,7 +249,7 @@ func TestPrimaryWhoseReadsHangIsReplaced(t *testing.T) {
 	f := startStorageFixture(t)
 	f.restartNodes(func() {})
 	f.RequireGreen()
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	injection := f.disks.Inject(primary, diskfault.Fault{Effect: diskfault.Hang, IsAffected: isTableRead})
 	defer injection.End()
 	var body strings.Builder

@@ -23,7 +23,7 @@ func TestUnsavedTermOfAnotherHistoryIsDetected(t *testing.T) {
 	f.RequireIndex("scans", 1, 4)
 	f.waitForResponse(nil, http.MethodPut, "/scans/_doc/common", "{}", `"result"`)
 	controller, image := f.GetControllers()[0], t.TempDir()
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	unsaved, lost, forked := replicas[0], replicas[1], replicas[2:]
 	devcluster.KillAll(controller, primary, forked[0], forked[1])
 	f.RequireNoError(os.CopyFS(image, os.DirFS(controller.DataDirectory)))

@@ -75,7 +75,7 @@ func startErasureFixture(t *testing.T) erasureFixture {
 	cluster.RequireIndex("scans", 1, 1)
 	cluster.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/deleted?timeout=60s", fmt.Sprintf(`{"signature": %q}`, erasedText))
 	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge?flush=false", "")
-	_, replicas := cluster.RequireCopies("scans", 0)
+	_, replicas := cluster.RequireAllCopies("scans", 0)
 	return erasureFixture{cluster, t, replicas[0]}
 }
 

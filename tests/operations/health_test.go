@@ -46,7 +46,7 @@ func TestRefusedWritesAreNotCountedAsWrites(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: testcluster.Start(t, devcluster.Options{ControllerCount: 1}), t: t}
 	f.RequireIndex("scans", 1, 2)
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	sendBulk := func(timeout string, itemCount int) {
 		_, err := f.RequireClient(primary).Send(t.Context(), http.MethodPost, "/scans/_bulk?timeout="+timeout, []byte(strings.Repeat("{\"index\":{}}\n{}\n", itemCount)))
 		f.RequireNoError(err)

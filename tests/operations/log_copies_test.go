@@ -39,7 +39,7 @@ func startLogCopyFixtureWith(t *testing.T, losesPrimary bool, killNodes func(*lo
 	f.RequireIndex("scans", 1, 2)
 	f.writeDocuments(200, 64<<10)
 	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It erases the log, so a rebuild needs a snapshot.
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	f.survivor, f.failedNodes = primary, replicas
 	if losesPrimary {
 		f.survivor, f.failedNodes = replicas[0], []*devcluster.Process{primary, replicas[1]}

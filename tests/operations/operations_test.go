@@ -152,7 +152,7 @@ func TestChangeReplicaCount(t *testing.T) {
 
 func TestAcceptDataLoss(t *testing.T) {
 	f := startFixture(t, devcluster.Options{}, 1, 2)
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	stale := replicas[0]
 	arguments := []string{"accept-data-loss", "--index", "scans", "--shard", "0", "--node", stale.Name}
 	f.requireRefusal("has an available primary", arguments...)

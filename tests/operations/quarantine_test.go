@@ -25,7 +25,7 @@ const unprovenWarning = "The quarantine holds unproven writes"
 func startWithQuarantinedWrite(t *testing.T, isOrderly bool) (f *fixture, holder *devcluster.Process) {
 	f = startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1}, 1, 2)
 	f.RequireEqualCopies()
-	holder, replicas := f.RequireCopies("scans", 0)
+	holder, replicas := f.RequireAllCopies("scans", 0)
 	controller := f.GetControllers()[0]
 	controller.Kill()
 	devcluster.KillAll(replicas...) // An idle primary notices that only after it has logged its next write.

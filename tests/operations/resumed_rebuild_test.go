@@ -39,7 +39,7 @@ func startFilledShard(t *testing.T, replicaCount int) *rebuildFixture {
 	f.writeBatches(0, 40)
 	f.RequireGreen()
 	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It flushes, and discards the log.
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	for _, node := range append(replicas, primary) {
 		f.waitForSealedPartitions(node)
 	}
@@ -62,7 +62,7 @@ func (f *rebuildFixture) writeBatches(firstBatch, endBatch int) {
 // startRebuild returns once 70% of the copy have been sent to a third node.
 func startRebuild(t *testing.T) *rebuildFixture {
 	f := startFilledShard(t, 1)
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	isTarget := func(node *devcluster.Process) bool { return node != primary && node != replicas[0] }
 	f.target = f.GetNodes()[slices.IndexFunc(f.GetNodes(), isTarget)]
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.number_of_replicas":2}`)

@@ -22,7 +22,7 @@ import (
 func startOutage(t *testing.T) (f *rebuildFixture, earlierSize uint64) {
 	testutil.SkipUnlessLong(t)
 	f = startFilledShard(t, 2)
-	_, replicas := f.RequireCopies("scans", 0)
+	_, replicas := f.RequireAllCopies("scans", 0)
 	f.target = replicas[0]
 	earlierSize = f.sumSentSizes() - f.getReport(f.target).SnapshotBytes
 	f.target.Kill()

@@ -197,7 +197,7 @@ func TestRemovalOfALostNodeKeepsLaterWrites(t *testing.T) {
 func TestWaitingCreationProceduresKeepLaterWrites(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	f := startFixture(t, devcluster.Options{NodeCount: 5, RackCount: 5, ControllerCount: 1}, 1, 1)
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	idleNodes := slices.DeleteFunc(slices.Clone(f.GetNodes()), func(node *devcluster.Process) bool { return node == primary || node == replicas[0] })
 	for _, index := range []string{"restarted", "removed"} {
 		devcluster.KillAll(idleNodes...)
@@ -227,7 +227,7 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/deleted", "{}")
 	f.RequireEqualCopies()
 	controller, image := f.GetControllers()[0], t.TempDir()
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	original, forked := []*devcluster.Process{primary, replicas[0]}, replicas[1:]
 	devcluster.KillAll(controller, forked[0], forked[1])
 	f.RequireNoError(os.CopyFS(image, os.DirFS(controller.DataDirectory)))

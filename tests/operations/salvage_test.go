@@ -98,7 +98,7 @@ func TestSalvageDoesNotApplyTheWritesOfADeposedPrimary(t *testing.T) {
 		f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/"+id, source)
 	}
 	f.RequireEqualCopies()
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	controller := f.GetControllers()[0]
 	controller.Kill()
 	killAfterCommitMarks(replicas...)
@@ -150,7 +150,7 @@ func TestSalvagedCopiesCanBeImportedInEitherOrder(t *testing.T) {
 			for _, id := range []string{"updated", "deleted", "conflicting"} {
 				f.writeWhenAvailable(http.MethodPut, id, `{"state":"earlier"}`)
 			}
-			outdated, members := f.RequireCopies("scans", 0)
+			outdated, members := f.RequireAllCopies("scans", 0)
 			killAfterCommitMarks(outdated)
 			f.writeWhenAvailable(http.MethodPut, "updated", `{"state":"later"}`)
 			f.writeWhenAvailable(http.MethodDelete, "deleted", "")
@@ -192,7 +192,7 @@ func TestCopyThatARecoveryLackedIsImportedWithoutConflicts(t *testing.T) {
 	for _, id := range []string{"updated", "deleted"} {
 		f.writeWhenAvailable(http.MethodPut, id, `{"state":"earlier"}`)
 	}
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	outdated, missing := replicas[0], []*devcluster.Process{primary, replicas[1]}
 	killAfterCommitMarks(outdated)
 	f.writeWhenAvailable(http.MethodPut, "updated", `{"state":"later"}`)

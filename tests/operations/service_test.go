@@ -46,7 +46,7 @@ func TestStatusClaimsNoServiceWhileNoNodeIsRegistered(t *testing.T) {
 
 func TestShardWithoutALeaderAndAReplicaRefusesReadsAsReported(t *testing.T) {
 	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
-	primary, replicas := f.RequireCopies("scans", 0)
+	primary, replicas := f.RequireAllCopies("scans", 0)
 	f.GetControllers()[0].Kill()
 	waitForReport(t, f.Cluster, primary, "1 of 1 shards still serve reads and writes")
 	replicas[0].Kill()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,6 +157,24 @@ func (c *Cluster) RequireCopies(index string, shard int) (primary *devcluster.Pr
 			return fmt.Errorf("primary %s is not active", primary.Name)
 		}
 		return err
+	})
+	return primary, replicas
+}
+
+// RequireAllCopies is RequireCopies, but also waits until every copy of the shard is started. On a busy machine, a
+// replica can leave the in-sync set for a while without an injected fault.
+func (c *Cluster) RequireAllCopies(index string, shard int) (primary *devcluster.Process, replicas []*devcluster.Process) {
+	c.t.Helper()
+	WaitUntil(c.t, func(ctx context.Context) error {
+		copies, err := c.RequireClient().ListShards(ctx)
+		if err != nil {
+			return err
+		}
+		copies = slices.DeleteFunc(copies, func(row client.ShardCopy) bool { return row.Index != index || row.Shard != shard })
+		if primary, replicas = c.RequireCopies(index, shard); 1+len(replicas) != len(copies) {
+			return fmt.Errorf("the shard has the copies %+v, expected only started ones", copies)
+		}
+		return nil
 	})
 	return primary, replicas
 }
