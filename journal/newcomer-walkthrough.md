@@ -36,3 +36,58 @@ Every task was completed.
 
 Not changed: the previous binary on finalized data says only `node.json has format_version 2, expected 1`, and a read-only repository with a misspelled
 `base_path` registers and lists no snapshot.
+
+## The second walkthrough, of release 0.5.0
+
+**Model-labelled**, like the first. The reader had written none of the manual, and read source code only to install OpenSearch and to make the changes below. One run, at `1c5b6ab5`, on three cores.
+
+### The README in a fresh clone
+
+The module cache and the build cache were empty.
+
+| Command | Result |
+|---|---|
+| `go run ./cmd/syncset dev` | Ready after 112 s, with the downloads. Both `curl` commands and the status page worked |
+| `go install ./cmd/syncset` | 5 s, after that build |
+| `go test ./...` | Passed in 11 min 26 s, while the clusters below used the same cores |
+
+### The task pages
+
+Six nodes, six controllers and a gateway ran with TLS in three zones, from the example configurations. They were separate processes in one network namespace, with the manual's host names.
+The standby site had three nodes and its own CA. The `systemctl` commands were replaced by each unit's command line and signals, as root.
+
+| Page | What was run |
+|---|---|
+| Parcels, queries, aliases, backup | All 40 requests gave the documented bodies. Snapshots and restores with a directory and with SeaweedFS 4.18, and the three recoveries from a mistake |
+| Gateway, users, monitoring | A scanner's group through the gateway, a rotated password, a renewed certificate and a replaced CA. Prometheus loaded 24 rules and scraped a node and the gateway, and `SyncsetRackDown` became pending when a zone was killed |
+| Change feed | Billing, the search consumer against OpenSearch 3.5.0, voiding and erasure |
+| Standby | A start from an S3 snapshot, a promotion, a tail with one conflict, and the move back |
+| Operations, runbook | Nodes and controllers added, removed and given empty disks. A lost zone, `recover-cluster`, old disks, `accept-data-loss`, a full disk, and three damaged copies, from which `salvage` returned 5,000 of 5,000 documents. `scripts/rehearse-runbook` passed in 197 s |
+| Upgrade | From 0.4.0 one process at a time, back, forward again, and finalized |
+| Import, export, migration | 5,000 documents from OpenSearch, compared and rolled back. `TestMigrationGuideUnderLoad` passed in 194 s |
+| Load tests | `bench`, the small `rack-crash`, and `chaos --duration 5m`, which checked 565,540 operations under 47 faults and found no violation |
+
+Not run: systemd, Kubernetes, Grafana, the load balancers, the snippets for client libraries, the conversion of older releases, the slice, moving a node, `relocate-controllers`,
+and the runbook's diverged copy, unproven writes and slow node.
+
+### What it found
+
+| Finding | Change |
+|---|---|
+| The erasure selected no document if `customer.txt` ended in a line break, as a file from `echo` or an editor does. The page warned of that only after the command | The query trims line breaks and a byte-order mark. `TestDocumentedConsumersAcceptUnusualDocuments` fails without that |
+| The erasure's `_forcemerge` got a 403 with the consumer's URL, and `jq` printed only `null` | `change-feed.md` names the grant, and says what `null` means |
+| On secure clusters, the standby page gave only the replicator credentials. Its `curl` and `status` commands failed on the other site's certificate | A table of credentials |
+| Every replicator between secure clusters logged "users are not replicated", although only `admin` was not | The message says "some users", and the page says to expect it |
+| After the move back, the replicator exited with an error and the consumer's cursor was refused. Both are right, and the page mentioned neither | `standby.md` says so |
+| The example configurations listed five controllers, and the manual installs six | They list six |
+| The example gateway listens on loopback, where another host's Prometheus cannot reach it (found by reading) | `monitoring.md` says what to change |
+| Controllers of 0.4.0 do not start with the example's `rack`, which only the changelog and `status` said | `upgrade.md` says when to add it |
+| Four of eight slices of a small index were empty, although the reference promised equal shares | The reference describes the blocks |
+
+Not changed: with three damaged copies, `status` named two as damaged, and proposed the third one's node for `--allow-empty-primary`. After `accept-data-loss` it listed kept copies on all three.
+The runbook's steps still recovered every document.
+
+### Files as users save them
+
+184 variants of import files, a gateway's configuration, an AWS credentials file, a password file, a list of scanners, certificates and a key had other encodings, line ends, quoting and white space.
+None was misread. Each gave the same result, stored a deliberately changed value as written, or was refused with its cause. The least helpful message is "no PEM certificate", for a file whose lines end in a lone CR.
