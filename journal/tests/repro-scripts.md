@@ -1,6 +1,6 @@
 # The reproduction scripts that checked nothing, a 409 and a 500
 
-Model-labelled, by a model that wrote none of the product. Nobody else has reviewed these repairs. The machine's load average was 20 to 65 on 32 cores.
+Model-labelled, by a model that wrote none of the product. Another model [has reviewed the repairs](#second-reading), and replaced three. The machine's load average was 20 to 65 on 32 cores.
 
 On `7cbba80c`, 150 of the 160 reproduction scripts passed, none showed its bug, and ten ended in a harness error.
 The scripts are read-only and outside this repository, so the repairs are in [a patch](repro-scripts.patch). Apply it to a copy of `repros/` with `patch -p1`.
@@ -32,6 +32,30 @@ Two limits remain:
   `TestOlderClusterNeedsAFullStop` covers the refusal of older clusters.
 
 **Wrong guesses.** My first probe for version 5 got 400 at every version, so that script reported a bug. I also first blamed the missing record stream on a new file name.
+
+## Second reading
+
+Model-labelled, by a model that wrote neither the product nor the repairs. The twelve scripts passed again on `dfc460b1`.
+Three repairs had removed a trigger that users can still reach through `--convert-data`. The patch now has stricter versions of those, which replace their rows and limits above. They need release 0.2.0, as `SYNCSET_SECOND`.
+To run them on `99148f8`, a wrapper removed `--convert-data` from the arguments.
+
+| Script | Verdict on the first repair | Now | On `99148f8` | On `dfc460b1` |
+|---|---|---|---|---|
+| `rollback-during-conversion` | **Too loose.** 0.1.0 exits at `node.json`, so it never opens the half-converted engine. The script also accepted an old release that runs with damaged shards, which was the bug | It rolls back to 0.2.0, as the original does. That release must serve every document or exit, and the new one must then serve all | Shows the bug | Passes, also with `--control`, `--sigterm` and `--replicas` |
+| `feed-skips-restored-documents` | **Too loose.** At version 4 the first pass records its omissions, so the trigger was gone. A consumer can still hold a cursor of 0.2.0 | 0.2.0 serves the first pass, and a conversion follows | Shows the bug | Passes, also with `--control` |
+| `snapshot-under-missing-mount` | As strict, except for `--unfinalized`: a converted cluster can have a repository that 0.2.0 registered | With that option, 0.2.0 takes the earlier snapshot, and a conversion follows | `--unfinalized` shows the bug | Passes, also with `--control` and `--unfinalized` |
+
+Allowing the old release to exit is a weaker promise than the original's, but it is the manual's: a conversion has no rollback. In the run, 0.2.0 opened the engine, deleted 8 of the 31 old tables, and then exited because of the controller's wire version. The new release served all 40,000 documents.
+
+| Script | Verdict |
+|---|---|
+| `feed-reread-misses-purge` | Its check is unchanged, but it now equals its control. The faulty cursor was issued at version 2, which this release never does. `TestRewindCursorIgnoresOnlyTombstonesWhoseEffectTheReaderHas` covers the fix. A `resume_cursor` that an older release issued before a conversion was not tested |
+| `lost-segment-before-finalize` | Its check is unchanged, and it still removes a segment with acknowledged writes. Nothing proves that it could detect the bug of version 2 |
+| `finalize-ignores-paused-gateway` | As strict. The refusal names the paused gateway, so it passes for the right reason |
+| `rollback-after-interrupted-finalize` | As strict. The probe got 200, and both rolled-back processes named format 5 |
+| `salvage-applies-vanished-write` | As strict. It ignores the unconfirmed lines, but adds the import, which rejected both |
+| `intact-copy-truncated-without-alarm`, `abandoned-create-returns`, `retry-reorders-bulk-items` | As strict. Only their set-up changed |
+| `restart-discards-downloaded-tables` | Stricter, because it also checks the count |
 
 ## The 409
 
