@@ -82,7 +82,17 @@ func TestSlowNodeProcedureKeepsLaterWrites(t *testing.T) {
 		return operation.Action == diskfault.ActionSync
 	}})
 	defer injection.End()
-	f.writeUntilReported("Node " + slow.Name + " is slow")
+	hasCPUShortageOccurred, startTime := testcluster.MonitorCPUShortage(t), time.Now()
+	testcluster.WaitUntil(t, func(context.Context) error {
+		f.writeDocuments()
+		if report, _ := f.runCommand("status"); strings.Contains(report, "Node "+slow.Name+" is slow") {
+			return nil
+		} else if !hasCPUShortageOccurred() || time.Since(startTime) < testcluster.WaitTimeout/2 {
+			return fmt.Errorf("expected that %s is slow in:\n%s", slow.Name, report)
+		}
+		t.Log("the machine is short of CPU time, so the procedure continues without a verdict")
+		return nil
+	})
 	f.addNode(slow.Rack)
 	f.writeDocuments()
 	f.drainNode(slow)

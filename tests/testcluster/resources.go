@@ -7,11 +7,14 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"syncset/internal/core/detector"
+	"syncset/internal/core/jitter"
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 )
@@ -71,6 +74,22 @@ func AcquireCapacity(t testing.TB, processCount int) {
 			}
 		}
 	}
+}
+
+// MonitorCPUShortage returns a function that reports whether this process has been short of CPU time since the call, by the
+// nodes' own measure. The leader declares no node slow during such a shortage, so a test cannot require a verdict then.
+func MonitorCPUShortage(t testing.TB) (hasOccurred func() bool) {
+	var isShortOfCPU atomic.Bool
+	go func() {
+		var delay jitter.SchedulingDelay
+		startTime, ticks := time.Now(), time.Tick(detector.HeartbeatInterval)
+		for t.Context().Err() == nil && !isShortOfCPU.Load() {
+			lateness := time.Since(<-ticks)
+			delay.AddSample(time.Since(startTime), lateness)
+			isShortOfCPU.Store(delay.IsShortOfCPU(time.Since(startTime)))
+		}
+	}()
+	return isShortOfCPU.Load
 }
 
 // reserveHost returns a loopback address of the caller's own, on a system that has more than one.
