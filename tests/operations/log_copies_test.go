@@ -39,6 +39,8 @@ func startLogCopyFixtureWith(t *testing.T, losesPrimary bool, killNodes func(*lo
 	f.RequireIndex("scans", 1, 2)
 	f.writeDocuments(200, 64<<10)
 	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It erases the log, so a rebuild needs a snapshot.
+	// A copy that is killed one entry behind the other lacks the entry at log_start, and then needs a snapshot.
+	f.RequireEqualCopies()
 	primary, replicas := f.RequireAllCopies("scans", 0)
 	f.survivor, f.failedNodes = primary, replicas
 	if losesPrimary {

@@ -26,6 +26,8 @@ type rebuildFixture struct {
 	t               *testing.T
 	primary, target *devcluster.Process
 	copySize        uint64
+	// lostSize was sent, but the target was killed before it could read it.
+	lostSize uint64
 }
 
 // startFilledShard returns a shard with copies of 12 MB, whose closed partitions are merged.
@@ -99,9 +101,14 @@ func (f *rebuildFixture) getReport(node *devcluster.Process) (report service.Nod
 	return report
 }
 
+func (f *rebuildFixture) listStagedFiles() []string {
+	paths, _ := filepath.Glob(filepath.Join(f.target.DataDirectory, "engine", "*staged*"))
+	return paths
+}
+
 func (f *rebuildFixture) waitUntilNothingIsStaged() {
 	testcluster.WaitUntil(f.t, func(context.Context) error {
-		if paths, _ := filepath.Glob(filepath.Join(f.target.DataDirectory, "engine", "*staged*")); len(paths) > 0 {
+		if paths := f.listStagedFiles(); len(paths) > 0 {
 			return fmt.Errorf("%q remain", paths)
 		}
 		return nil
@@ -119,7 +126,7 @@ func (f *rebuildFixture) sumSentSizes() (sentSize uint64) {
 func (f *rebuildFixture) requireResumption(earlierSize uint64) {
 	f.RequireGreen()
 	f.RequireEqualCopies()
-	if sentSize := earlierSize + f.sumSentSizes(); sentSize > f.copySize*11/10 {
+	if sentSize := earlierSize + f.sumSentSizes() - f.lostSize; sentSize > f.copySize*11/10 {
 		f.t.Errorf("%d bytes were sent for a copy of %d, expected at most 10%% more", sentSize, f.copySize)
 	}
 	f.waitUntilNothingIsStaged()
@@ -128,6 +135,15 @@ func (f *rebuildFixture) requireResumption(earlierSize uint64) {
 func TestRebuildResumesAfterTheTargetIsKilled(t *testing.T) {
 	f := startRebuild(t)
 	f.target.Kill()
+	// The bytes in the socket's buffers are lost. They are many if the target has just waited for CPU time.
+	sentSize, stagedSize := f.getReport(f.primary).SnapshotBytes, uint64(0)
+	for _, path := range f.listStagedFiles() {
+		info, err := os.Stat(path)
+		f.RequireNoError(err)
+		stagedSize += uint64(info.Size())
+	}
+	t.Logf("sentSize=%d stagedSize=%d copySize=%d", sentSize, stagedSize, f.copySize)
+	f.lostSize = min(sentSize-min(sentSize, stagedSize), f.copySize/3)
 	f.RequireNoError(f.target.Start())
 	f.requireResumption(0)
 }
