@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 )
@@ -16,6 +17,12 @@ var canceledContext = func() context.Context {
 	cancel()
 	return ctx
 }()
+
+// disabledTracer is required by block.Reader, which consults it after a slow read. It never logs.
+type disabledTracer struct{ pebble.Logger }
+
+func (disabledTracer) Eventf(context.Context, string, ...any) {}
+func (disabledTracer) IsTracingEnabled(context.Context) bool  { return false }
 
 // pageCacheReader implements objstorage.ReadHandle without waiting for the disk.
 type pageCacheReader struct{ descriptor uintptr }
@@ -38,9 +45,9 @@ func skipMetadata(*block.Metadata, []byte) error {
 // readIndexBlock uses the block cache, unless pool is set.
 func (r *sharedReader) readIndexBlock(handle block.Handle, pool *block.BufferPool, isMemoryOnly bool) (block.BufferHandle, error) {
 	if !isMemoryOnly {
-		return r.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: pool}, nil, handle, blockkind.SSTableIndex, skipMetadata)
+		return r.blocks.Read(context.Background(), block.ReadEnv{BufferPool: pool}, nil, handle, blockkind.SSTableIndex, skipMetadata)
 	}
-	data, err := r.BlockReader().Read(canceledContext, block.ReadEnv{}, &r.pageCache, handle, blockkind.SSTableIndex, skipMetadata)
+	data, err := r.blocks.Read(canceledContext, block.ReadEnv{}, &r.pageCache, handle, blockkind.SSTableIndex, skipMetadata)
 	if errors.Is(err, context.Canceled) {
 		err = ErrNotCached
 	}
@@ -53,13 +60,13 @@ func (r *sharedReader) readDataBlock(handle block.Handle, data []byte, isMemoryO
 	if isMemoryOnly {
 		err = r.pageCache.ReadAt(context.Background(), data, int64(handle.Offset))
 	} else {
-		err = r.BlockReader().Readable().ReadAt(context.Background(), data, int64(handle.Offset))
+		err = r.blocks.Readable().ReadAt(context.Background(), data, int64(handle.Offset))
 	}
 	if err != nil {
 		return err
 	}
 	// After a mismatch, block.ValidateChecksum searches for the flipped bit, which takes minutes for a large block.
-	checksummer, trailer := block.Checksummer{Type: r.BlockReader().ChecksumType()}, data[handle.Length:]
+	checksummer, trailer := block.Checksummer{Type: r.blocks.ChecksumType()}, data[handle.Length:]
 	if checksummer.Checksum(data[:handle.Length], trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
 		return fmt.Errorf("checksum mismatch in the block at offset=%d", handle.Offset)
 	}

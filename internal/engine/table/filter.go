@@ -158,11 +158,11 @@ func (f *Filter) readAllPages(visit func(page []byte)) error {
 	if f.GetSize() == 0 {
 		return nil
 	}
-	reader, err := f.table.acquireReader(true)
+	reader, err := openSSTable(f.table.cache.fileSystem, f.table.Path, comparer)
 	if err != nil {
 		return err
 	}
-	defer reader.releaseReader()
+	defer reader.Close()
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sort"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
@@ -17,13 +18,28 @@ const footerSize = 53
 
 var errMalformedIndex = errors.New("malformed index entry")
 
-// readIndexHandle relies on sstable.NewReader, which has validated the footer.
-func readIndexHandle(reader *sstable.Reader) (block.Handle, error) {
-	file, footer := reader.BlockReader().Readable(), make([]byte, footerSize)
-	err := file.ReadAt(context.Background(), footer, file.Size()-footerSize)
+// fileLayout has what a reader needs of a file's footer and properties.
+type fileLayout struct {
+	size         int64
+	indexHandle  block.Handle
+	checksumType block.ChecksumType
+	hasTwoLevels bool
+}
+
+// readFileLayout relies on sstable.NewReader to validate the footer. That reader owns nothing but file, and so is not closed.
+func readFileLayout(file objstorage.Readable) (*fileLayout, error) {
+	reader, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{Comparer: comparer})
+	if err != nil {
+		return nil, err
+	}
+	footer := make([]byte, footerSize)
+	if err := file.ReadAt(context.Background(), footer, file.Size()-footerSize); err != nil {
+		return nil, err
+	}
+	layout := &fileLayout{size: file.Size(), checksumType: reader.BlockReader().ChecksumType(), hasTwoLevels: reader.Attributes.Has(sstable.AttributeTwoLevelIndex)}
 	_, size := block.DecodeHandle(footer[1:])
-	handle, _ := block.DecodeHandle(footer[1+size:])
-	return handle, err
+	layout.indexHandle, _ = block.DecodeHandle(footer[1+size:])
+	return layout, nil
 }
 
 // getStoredChunk returns the value of a data block's only entry.
@@ -57,10 +73,10 @@ type indexIterator struct {
 
 func (i *indexIterator) openIndex(reader *sharedReader, pool *block.BufferPool, selection *Selection) {
 	i.reader, i.pool, i.afterSeqNo, i.isMemoryOnly, i.leafLevel, i.err = reader, pool, selection.AfterSeqNo, selection.IsMemoryOnly, 0, nil
-	if reader.Attributes.Has(sstable.AttributeTwoLevelIndex) {
+	if reader.layout.hasTwoLevels {
 		i.leafLevel = 1
 	}
-	i.loadLevel(0, reader.indexHandle)
+	i.loadLevel(0, reader.layout.indexHandle)
 }
 
 func (i *indexIterator) closeIndex() error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
@@ -18,11 +17,11 @@ import (
 // SalvageEntries visits the entries in each intact data block of any sstable with row blocks, and returns the
 // errors of the other blocks. An iterator would end at the first of those.
 func SalvageEntries(fileSystem vfs.FS, path string, keyOrder *pebble.Comparer, visit func(key, value []byte) error) error {
-	reader, err := openReader(fileSystem, path, vfs.SequentialReadsOption, sstable.ReaderOptions{Comparer: keyOrder})
+	reader, err := openSSTable(fileSystem, path, keyOrder)
 	if err != nil {
 		return err
 	}
-	defer reader.releaseReader()
+	defer reader.Close()
 	layout, err := reader.Layout()
 	if err != nil {
 		return fmt.Errorf("index of table %s: %w", path, err)

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,6 +64,8 @@ type Table struct {
 	cache *Cache
 	// cacheID names the table in the block cache.
 	cacheID uint64
+	// layout is nil until the file has been opened. It outlives the reader, since a search can need more tables than can stay open.
+	layout atomic.Pointer[fileLayout]
 }
 
 // Cache bounds the open files and cached blocks of its tables.
@@ -70,7 +73,7 @@ type Cache struct {
 	fileSystem    vfs.FS
 	limits        Limits
 	large         *largeChunks
-	readerOptions sstable.ReaderOptions
+	readerOptions block.ReaderOptions
 	lastCacheID   atomic.Uint64
 
 	mutex   sync.Mutex
@@ -79,22 +82,23 @@ type Cache struct {
 
 // sharedReader is closed by its last user. The Cache is one of them.
 type sharedReader struct {
-	*sstable.Reader
-	indexHandle block.Handle
-	pageCache   pageCacheReader
-	userCount   atomic.Int32
+	blocks    block.Reader
+	layout    *fileLayout
+	pageCache pageCacheReader
+	userCount atomic.Int32
 }
 
 func (r *sharedReader) releaseReader() {
 	if r.userCount.Add(-1) == 0 {
-		_ = r.Close() // The file was only read.
+		_ = r.blocks.Close() // The file was only read.
 	}
 }
 
 // NewCache returns a cache that keeps at most maxOpenFiles open, besides those that are being read. Its
 // large chunks take largeChunksSize bytes, or one chunk at a time.
 func NewCache(fileSystem vfs.FS, blocks *pebble.Cache, maxOpenFiles int, largeChunksSize int64, limits Limits) *Cache {
-	c := &Cache{fileSystem: fileSystem, limits: limits, large: newLargeChunks(largeChunksSize), readerOptions: sstable.ReaderOptions{Comparer: comparer}}
+	c := &Cache{fileSystem: fileSystem, limits: limits, large: newLargeChunks(largeChunksSize)}
+	c.readerOptions.LoggerAndTracer = disabledTracer{}
 	c.readerOptions.CacheOpts.CacheHandle = blocks.NewHandle()
 	// NewLRU fails only for a count that is not positive.
 	c.readers, _ = simplelru.NewLRU(maxOpenFiles, func(_ *Table, reader *sharedReader) { reader.releaseReader() })
@@ -124,18 +128,18 @@ func (t *Table) CloseFile() {
 }
 
 // acquireReader returns the table's cached reader or, if isSequential is set, a new one that reads
-// ahead and bypasses the block cache.
+// ahead, bypasses the block cache and validates the footer again.
 func (t *Table) acquireReader(isSequential bool) (*sharedReader, error) {
 	c := t.cache
 	if isSequential {
-		return openReader(c.fileSystem, t.Path, vfs.SequentialReadsOption, sstable.ReaderOptions{Comparer: comparer})
+		return t.openReader(vfs.SequentialReadsOption, block.ReaderOptions{LoggerAndTracer: disabledTracer{}}, nil)
 	}
 	if reader := t.findReader(false); reader != nil {
 		return reader, nil
 	}
 	options := c.readerOptions
 	setNumber(&options.CacheOpts.FileNum, t.cacheID)
-	reader, err := openReader(c.fileSystem, t.Path, vfs.RandomReadsOption, options)
+	reader, err := t.openReader(vfs.RandomReadsOption, options, t.layout.Load())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil && !c.readers.Contains(t) {
@@ -162,22 +166,45 @@ func setNumber[Number ~uint64](field *Number, value uint64) {
 	*field = Number(value)
 }
 
-func openReader(fileSystem vfs.FS, path string, access vfs.OpenOption, options sstable.ReaderOptions) (*sharedReader, error) {
+func openFile(fileSystem vfs.FS, path string, access vfs.OpenOption) (_ objstorage.Readable, descriptor uintptr, _ error) {
 	file, err := fileSystem.Open(path, access)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, 0, errors.Join(err, file.Close())
 	}
-	reader := &sharedReader{pageCache: pageCacheReader{descriptor: file.Fd()}}
-	if reader.Reader, err = sstable.NewReader(context.Background(), readable, options); err != nil {
-		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), readable.Close())
+	return readable, file.Fd(), nil
+}
+
+// openSSTable returns Pebble's reader, which bypasses the block cache, for a scan of the file.
+func openSSTable(fileSystem vfs.FS, path string, keyOrder *pebble.Comparer) (*sstable.Reader, error) {
+	file, _, err := openFile(fileSystem, path, vfs.SequentialReadsOption)
+	if err != nil {
+		return nil, err
 	}
-	if reader.indexHandle, err = readIndexHandle(reader.Reader); err != nil {
-		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), reader.Close())
+	reader, err := sstable.NewReader(context.Background(), file, sstable.ReaderOptions{Comparer: keyOrder})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), file.Close())
 	}
+	return reader, nil
+}
+
+// openReader reads and validates the file's footer and properties, unless known is the layout of a file of its size.
+func (t *Table) openReader(access vfs.OpenOption, options block.ReaderOptions, known *fileLayout) (*sharedReader, error) {
+	file, descriptor, err := openFile(t.cache.fileSystem, t.Path, access)
+	if err != nil {
+		return nil, err
+	}
+	reader := &sharedReader{layout: known, pageCache: pageCacheReader{descriptor: descriptor}}
+	if known == nil || known.size != file.Size() {
+		if reader.layout, err = readFileLayout(file); err != nil {
+			return nil, errors.Join(fmt.Errorf("table %s: %w", t.Path, err), file.Close())
+		}
+		t.layout.Store(reader.layout)
+	}
+	reader.blocks.Init(file, options, reader.layout.checksumType)
 	reader.userCount.Store(1)
 	return reader, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,10 +16,11 @@ import (
 	"syncset/internal/testutil"
 )
 
-// countingFS counts the files that are open for reading.
+// countingFS counts the files that are open for reading, and their reads.
 type countingFS struct {
 	vfs.FS
-	openCount atomic.Int64
+	openCount, readCount atomic.Int64
+	readDelay            time.Duration
 }
 
 type countedFile struct {
@@ -30,6 +32,12 @@ func (c *countingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 	file, err := c.FS.Open(path, options...)
 	c.openCount.Add(1)
 	return countedFile{file, c}, err
+}
+
+func (f countedFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.owner.readCount.Add(1)
+	time.Sleep(f.owner.readDelay)
+	return f.File.ReadAt(data, offset)
 }
 
 func (f countedFile) Close() error {
@@ -101,6 +109,28 @@ func TestRoutingValuesSpanChunksAndTablesWithFewOpenFiles(t *testing.T) {
 		if openCount := fileSystem.openCount.Load(); openCount > maxOpenFiles {
 			t.Fatalf("openCount=%d, expected at most %d", openCount, maxOpenFiles)
 		}
+	}
+}
+
+func TestReopenedTableReadsOnlyItsChunk(t *testing.T) {
+	keys := generateKeys(20, 1)
+	tables, fileSystem := writeTables(t, keys, len(keys), 1)
+	fileSystem.readDelay = 10 * time.Millisecond // Pebble consults its tracer after a read of 5 ms.
+	readRouting(t, tables, keys[0].GetRoutingPrefix())
+	tables[0].CloseFile()
+	fileSystem.readCount.Store(0)
+	if actual := readRouting(t, tables, keys[1].GetRoutingPrefix()); !slices.Equal(actual, keys[1:2]) || fileSystem.readCount.Load() != 1 {
+		t.Fatalf("keys=%q and readCount=%d, expected %q and 1", actual, fileSystem.readCount.Load(), keys[1:2])
+	}
+
+	tables[0].CloseFile()
+	file, err := fileSystem.Create(tables[0].Path, vfs.WriteCategoryUnspecified)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Close())
+	var c Cursor
+	c.Open(tables, Selection{})
+	if isValid, err := c.Seek(keys[0]), c.Close(); isValid || !pebble.IsCorruptionError(err) {
+		t.Fatalf("an emptied file gave isValid=%t and err=%v, expected a corruption error", isValid, err)
 	}
 }
 
