@@ -121,7 +121,7 @@ func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.Admin
 // and those with writes that their primary lacks.
 func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	const maxProblemCount = 10
-	nodeNames := map[protocol.ShardID][]string{}
+	nodeNames, nonMemberNodeNames := map[protocol.ShardID][]string{}, map[protocol.ShardID][]string{}
 	hasDamagedMember, hasDivergedCopy := map[protocol.ShardID]bool{}, map[protocol.ShardID]bool{}
 	for nodeID, report := range reports {
 		for _, c := range report.Copies {
@@ -131,6 +131,9 @@ func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*se
 				hasDivergedCopy[c.Shard] = hasDivergedCopy[c.Shard] || c.HasDiverged
 				hasDamagedMember[c.Shard] = hasDamagedMember[c.Shard] || isDamagedMember
 				nodeNames[c.Shard] = append(nodeNames[c.Shard], state.Nodes[nodeID].GetName())
+			} else if shard.FindMemberOnNode(c.Copy, nodeID) == nil && (c.LastSeqNo > 0 || c.IsDamaged) {
+				// The first damaged copy of a shard leaves in_sync, and its node keeps it until the shard has all its copies.
+				nonMemberNodeNames[c.Shard] = append(nonMemberNodeNames[c.Shard], state.Nodes[nodeID].GetName())
 			}
 		}
 	}
@@ -142,6 +145,11 @@ func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*se
 		problem := Problem{
 			fmt.Sprintf("Shard %s/%d has damaged copies on %s.", index.Name, id-index.FirstShardId, names),
 			fmt.Sprintf("A copy returns by itself if its files pass a validation. Otherwise `syncset salvage --shard-id %d` exports what is readable.", id),
+		}
+		if otherNames := slices.DeleteFunc(nonMemberNodeNames[id], func(name string) bool { return slices.Contains(nodeNames[id], name) }); len(otherNames) > 0 {
+			problem.Description += fmt.Sprintf(" It also has copies on %s, which are not in sync, but may have documents that those have lost.",
+				strings.Join(slices.Compact(slices.Sorted(slices.Values(otherNames))), ", "))
+			problem.Remedy += " Give it the data directories of all these nodes."
 		}
 		if !hasDamagedMember[id] {
 			problem = Problem{

@@ -60,6 +60,30 @@ func TestKeptCopyWithTheIDOfAnotherNodesCopyIsReported(t *testing.T) {
 	}
 }
 
+// The copy on n3 was reported as damaged first, so it left in_sync, and its replacement has received nothing.
+// n4 has an outdated copy, and n5 only an empty one.
+func TestDamagedShardNamesEveryNodeWithSalvageableData(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		Version: 1, LastShardId: 1, Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+		Nodes: []*protocol.Node{{Id: 1, Name: "n1", IsAlive: true}, {Id: 2, Name: "n2"}, {Id: 3, Name: "n3"}, {Id: 4, Name: "n4"}, {Id: 5, Name: "n5"}},
+		Shards: []*protocol.Shard{{
+			Id: 1, PrimaryCopyId: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1, IsDamaged: true}, {Id: 2, NodeId: 2, IsDamaged: true}},
+			Recovering: []*protocol.Copy{{Id: 4, NodeId: 3}, {Id: 5, NodeId: 2}, {Id: 6, NodeId: 4}, {Id: 7, NodeId: 5}},
+		}},
+	})
+	problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{
+		1: {Copies: []service.CopyReport{{Shard: 1, Copy: 1, IsDamaged: true}}},
+		2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2, IsDamaged: true}, {Shard: 1, Copy: 5, LastSeqNo: 1}}},
+		3: {Copies: []service.CopyReport{{Shard: 1, Copy: 3, IsDamaged: true}, {Shard: 1, Copy: 4}}},
+		4: {Copies: []service.CopyReport{{Shard: 1, Copy: 6, LastSeqNo: 1}}},
+		5: {Copies: []service.CopyReport{{Shard: 1, Copy: 7}}},
+	})
+	const expected = "Shard scans/0 has damaged copies on n1, n2. It also has copies on n3, n4, which are not in sync, but may have documents that those have lost."
+	if len(problems) != 1 || problems[0].Description != expected {
+		t.Errorf("problems=%v, expected the description %q", problems, expected)
+	}
+}
+
 func TestStatusAdvisesRepeatingAnAcceptanceAfterARestart(t *testing.T) {
 	for verifiedIncarnation, expected := range []string{"Repeat `syncset accept-data-loss --index scans --shard 0 --node n1`.", "Start n2."} {
 		state := cluster.BuildState(&protocol.StateDelta{
