@@ -84,10 +84,42 @@ and the runbook's diverged copy, unproven writes and slow node.
 | Controllers of 0.4.0 do not start with the example's `rack`, which only the changelog and `status` said | `upgrade.md` says when to add it |
 | Four of eight slices of a small index were empty, although the reference promised equal shares | The reference describes the blocks |
 
-Not changed: with three damaged copies, `status` named two as damaged, and proposed the third one's node for `--allow-empty-primary`. After `accept-data-loss` it listed kept copies on all three.
-The runbook's steps still recovered every document.
+With three damaged copies, `status` named two as damaged, and proposed the third one's node for `--allow-empty-primary`. [The next walkthrough](#the-third-damaged-copy) explains that.
 
 ### Files as users save them
 
 184 variants of import files, a gateway's configuration, an AWS credentials file, a password file, a list of scanners, certificates and a key had other encodings, line ends, quoting and white space.
 None was misread. Each gave the same result, stored a deliberately changed value as written, or was refused with its cause. The least helpful message is "no PEM certificate", for a file whose lines end in a lone CR.
+
+## The procedures that the second walkthrough skipped
+
+**Model-labelled.** This reader had also read the source code and the tests that create each fault. Clusters of three nodes and one or three controllers ran as separate processes on loopback, at `5143b8f8`.
+
+### The third damaged copy
+
+The first replica that reports damage leaves `in_sync`, because two members remain, and gets an empty replacement on its node. The other two cannot leave, and stay as damaged members.
+`status` listed only damaged members. The first copy is no longer listed, but its node keeps its files.
+
+The omission could cost data. With the same block damaged on two nodes and another block on the third, `salvage` returned 39,864 of 40,000 documents from those two, and all from the three.
+An operator who salvaged only the named nodes would delete the last source of such documents with `discard-kept-copies`. `status` now also names the nodes whose copies are not in sync but have data.
+`TestDamagedShardNamesEveryNodeWithSalvageableData` fails without that.
+
+Those nodes get a sentence of their own, instead of joining the list of damaged copies. In one run the replacement had received 2,547 of 5,000 documents before its primary failed,
+and `accept-data-loss` on that node continues from it, while the import needs an empty primary.
+
+The proposed command is unchanged. It has `--allow-empty-primary` only if no live node has an intact copy with documents, and it keeps the old copies of every node, whichever it names.
+
+### The other procedures
+
+| Procedure | Result | Change |
+|---|---|---|
+| Unproven writes, with a creation, an update and a deletion | **Failed as written.** The salvaged file has the whole shard, so the update and the deletion conflicted with their documents' confirmed lines under either flag. `--replace-existing` also rewrote the 100 confirmed documents, and undid a later write to one | The runbook selects the unconfirmed lines first. All three writes were then applied, and the later write stayed |
+| `relocate-controllers`, with all three moved | Worked, but "give the nodes those addresses" needs restarts, which the section forbids. After the first node's restart, 1 of 3 shards was unavailable until the second's. Restarting all at once took 0.7 s. With one address unchanged, no restart was needed | The runbook says when and how to restart |
+| A diverged copy | The lost creation and deletion returned, and the conflicting write was listed | The runbook says that the import then exits with an error |
+| A slow node, paused for 90 ms of every 100 | Named and drained, and `bench` found no lost write. Without a spare node, the drain waits | The runbook says so, and adds `undrain` |
+| Moving a node | Worked | The page mentions the configuration |
+| Conversion from 0.1.0, 0.2.0 and 0.3.0 | Each kept its 3,000 documents, was finalized and passed `verify` | None |
+| nginx and HAProxy with TLS, 300 creations each while a node was killed | 599 got 201 and one got 503, and the index had 599 more documents | `gateway.md` lists what to edit in the files |
+| The steps that `9cdd50fd` reworded: voiding, erasure, a replaced CA with a gateway, and a standby's credentials, failover and move back | Each behaved as its page says | None |
+
+Not run: a gateway during `relocate-controllers`, the erasure in OpenSearch, Prometheus's scrape of a gateway from another host, `export --slice`, the six controllers of the example configurations, and adding `rack` after an upgrade.
