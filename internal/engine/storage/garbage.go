@@ -181,7 +181,9 @@ func (v *version) estimateGarbageSize(runs []*run) (size float64) {
 		if r.LastTombstoneSeqNo <= v.state.PurgeHorizon {
 			fraction = min(fraction+float64(r.TombstoneSize)/float64(max(r.getRawSize(), 1)), 1)
 		}
-		size += fraction * float64(r.getStoredSize())
+		if fraction > 0 { // The size costs a cache miss for each table.
+			size += fraction * float64(r.getStoredSize())
+		}
 	}
 	return size
 }
