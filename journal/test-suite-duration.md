@@ -47,3 +47,18 @@ The figures are from a 32-core machine with a load average of 130 to 500, so the
 
 Others only look alike. The two tests of a node that missed an index's creation fetch the state through a pattern and through a name, and whichever ran first would hide the other.
 The two full-disk tests have a real `ENOSPC` and a watermark. The bit-flip tests find the damage through a read and through the scrubber.
+
+## The scenarios under CPU steal
+
+`tests/scenarios` took 1,010 s in a CI run with 48% steal. That run kept no other test's duration. We suspect the [fill without an end](bugs/force-merge-fails-copy-without-reason.md), which three tests share and which has no timeout.
+Our emulations did not reproduce a long fill, so that is unproven. Every scenario already runs in parallel.
+
+| Emulation on 4 cores, after that fix | Result |
+|---|---|
+| Real-time processes take half of each core | All pass. The longest takes 66 s |
+| SIGSTOP holds each server for about half of the time, in bursts of 8 ms | 336 s with `-parallel 5`. The longest that passes takes 135 s. It cannot run the scenarios that pause a node, because its SIGCONT ends their pause |
+| The same in bursts of 25 ms, some of up to 1 s | Three scenarios do not become green within 3 minutes. Every node then has a real fault |
+
+**Open: a slow node returns late while all nodes are short of CPU time.** Most of the remaining time is the wait for green under load. After the fault of `slow-disk` had ended, that took 57 and 113 s, of the 180 s allowed.
+From the code, the cause is an asymmetry: `reviewSuspect` starts no verdict while most nodes are short of CPU time, but `reviewSlowNode` still restarts the probation for their lateness.
+Ignoring that lateness would also readmit a node that is really slow, which could then get no new verdict. Comparing it with the other nodes, as `areStallsCommon` does for stalls, has not been tried.

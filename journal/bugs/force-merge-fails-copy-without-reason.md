@@ -28,3 +28,5 @@ and a check for zero transfers could have passed wrongly. They now wait for ever
 
 **Tests.** `TestForceMergeWithoutFlushWaitsForACopyThatIsNotInSync`, `TestForceMergeWithoutFlushNamesTheNodeThatStaysDown` and `TestForceMergeNamesAnUnassignedCopy` fail without the fix.
 `TestForceMergeFailsOnlyTheNodeOfARemovedCopyOnAFullDisk` had expected the wrong count.
+
+**Result.** With bursts of 15 ms, 16 of 16 runs pass, and so do 20 of 20 of the old scenario against the new server. With bursts of 35 ms and three clusters on 4 cores, 24 of 24 pass.
