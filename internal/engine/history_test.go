@@ -195,6 +195,6 @@ func generateTuning(random *rand.Rand) tuning {
 		minResultChunkSize: choose(1, 2<<10), maxResultChunkSize: choose(2<<10, 64<<10),
 		maxKeyRangeCount: int64(choose(1, 64)), flushRoundsPerLimit: int64(choose(1, 16)), maxFlushWriterCount: choose(1, 8),
 		maxGoroutineCount: choose(1, 8), maxHelperCount: int64(choose(1, 24)),
-		bufferChunkSizes: writebuffer.ChunkSizes{Min: choose(1, 1<<10), Max: choose(1<<10, 128<<10)},
+		bufferChunkSizes: writebuffer.ChunkSizes{Min: choose(1, 1<<10), Max: choose(1<<10, 128<<10)}, maxSerialIndexingSize: choose(1, 4<<10),
 	}
 }

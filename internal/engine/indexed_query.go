@@ -43,6 +43,8 @@ type indexedSearch struct {
 	// definitions and scans are those of the first copy.
 	definitions postings.Definitions
 	scans       []*query.IndexScan
+	// indexedSize counts the bytes of buffered documents that the search has indexed itself.
+	indexedSize int
 
 	openedCopy
 	// candidates has, by their index in Copies, the open copies that have had a hit. Most hits are displaced by those
@@ -141,7 +143,12 @@ func (s *indexedSearch) searchCopies() error {
 			opened.view.closeView()
 		}
 	}()
+	var stopIndexers func()
 	for i := 0; i < len(s.Copies) && !s.collector.HasFailed(); i++ {
+		if stopIndexers == nil && s.indexedSize >= s.engine.options.maxSerialIndexingSize {
+			stopIndexers = s.engine.startBufferIndexers(s.Copies[i:], s.definitions)
+			defer stopIndexers()
+		}
 		if err := s.searchCopy(i); err != nil {
 			return s.engine.handleReadError(s.Copies[i], err)
 		}
@@ -162,7 +169,7 @@ func (s *indexedSearch) searchCopy(copyIndex int) (err error) {
 		s.collector.Refuse(query.ErrLacksPostings)
 		return nil
 	}
-	if s.view, s.buffers, err = s.engine.openIndexedView(s.copy, s.definitions, s.buffers, s.job.AddRecord); err != nil {
+	if s.view, s.buffers, err = s.engine.openIndexedView(s.copy, s.definitions, s.buffers, s.countIndexedDocument); err != nil {
 		return err
 	}
 	s.collector.CopyIndex = copyIndex
@@ -191,6 +198,11 @@ func (s *indexedSearch) searchCopy(copyIndex int) (err error) {
 		return storage.ClassifyReadError(err)
 	}
 	return err
+}
+
+func (s *indexedSearch) countIndexedDocument(size int) error {
+	s.indexedSize += size
+	return s.job.AddRecord(size)
 }
 
 // releaseCopy closes the current copy, unless it has added hits that need their sources.

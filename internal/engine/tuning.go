@@ -15,6 +15,8 @@ type tuning struct {
 	maxUncountedLength, maxCountedHistoryCount int
 	// maxIndexedKeyCount bounds the keys that a search adds to a write buffer's index while it holds the copy's mutex.
 	maxIndexedKeyCount int
+	// A search of secondary indexes starts more goroutines once it has indexed maxSerialIndexingSize bytes of write buffers.
+	maxSerialIndexingSize int
 	// maxBoundedKeysSize is the size of the documents that a bounded read by keys may visit. Few larger reads run at once,
 	// which bounds their memory, and they expire in their queue.
 	maxBoundedKeysSize int
@@ -45,7 +47,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	Tuning:               storage.DefaultTuning,
 	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 512 << 10, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
-	maxUncountedLength: 64, maxCountedHistoryCount: 128, maxIndexedKeyCount: 512,
+	maxUncountedLength: 64, maxCountedHistoryCount: 128, maxIndexedKeyCount: 512, maxSerialIndexingSize: 4 << 20,
 	minResultChunkSize: 2 << 10, maxResultChunkSize: 64 << 10, bufferChunkSizes: writebuffer.ChunkSizes{Min: 1 << 10, Max: 128 << 10},
 	keysPerGoroutine: 128, maxGoroutineCount: 8, maxHelperCount: 24, maxTotalHelperCount: 64,
 	minKeyRangeSize: 32 << 20, maxKeyRangeCount: 64, flushRoundsPerLimit: 16, maxFlushWriterCount: 8, flushStepSize: 256 << 10,
