@@ -19,11 +19,9 @@ func (w *Writer) AddFiltered(key, value []byte, seqNo uint64, filterKey []byte) 
 
 // MayHavePrefix returns false only if none of the ascending tables got filterKey in AddFiltered. onMiss is as in MayMatch.
 func MayHavePrefix(tables []*Table, filterKey []byte, onMiss MissHandler) (bool, error) {
-	if len(tables) == 0 {
-		return false, nil
-	}
-	// Most runs have one table, and most probes end at its line. They skip the table's bounds, which cost cache misses.
 	probe := NewRoutingProbe(protocol.ViewKey(filterKey))
-	t := tables[findTable(tables[:len(tables)-1], probe.key)]
-	return probe.MayMatch(&Location{table: t, routingLine: t.Filters[RoutingFilter].findLine(probe.hashes[RoutingFilter])}, onMiss)
+	if index := findTable(tables, probe.key); index < len(tables) {
+		return probe.MayMatch(&Location{table: tables[index]}, onMiss)
+	}
+	return false, nil
 }
