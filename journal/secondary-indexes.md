@@ -128,9 +128,30 @@ In the second setup, four depots took 85, 212, 717 and 1,505 seeks instead of 16
 | p99 | 118, 34, 36 | 71, 64, 83 |
 | p99 in the third setup | 344, 328, 302 | 370, 360, 323 |
 
+### Searches waited for the merge scheduler
+
+We expected the cache of open tables to be too small for the memory budget. But the descriptor limit bounds it, and opening tables explained only hundreds of milliseconds. The seconds came from a mutex.
+With the default budget, all 3,000 copies reach 16 small runs near the end of the fill. After each merge, the scheduler then planned all due merges again under the store's mutex, which it held for about half of the time.
+A search took that mutex once for each primary, to open a view. Six of nine stack samples of a search were in that lock. The earlier traces had looked only at the slots of background jobs.
+
+The figures are from one node with 3,000 primaries and 1 GiB, on four cores of a machine at a load average of 90 to 130. Such a node has three times the primaries and the count of one in the benchmark's cluster, and one worker instead of two.
+
+| Change | Setup | Before | After |
+|---|---|---|---|
+| A table keeps its layout, 32 bytes, when its file is closed. Opening it again parses no footer or properties | CPU time of the newest scans, ms: 12 million scans in 71,508 files, no merges, alternating restarts. The next two changes are included, but have no effect without merges | 300, 309, 297 | 221, 222, 198 |
+| Views have a mutex of their own | p99 of the newest scans directly after a fill of 20 million, ms: one fill each, 31 searches at 3 a second. It includes the other two changes | 5,544 | 462 |
+| | p50 of those; p99 of an order | 1,445; 317 | 291; 223 |
+| The scheduler skips the table sizes of runs without garbage | Its CPU time in the first 6 s after those fills, s | 3.2 | 2.4 |
+| Three more goroutines index write buffers, once a search has indexed 4 MiB itself. Four cores give them two slots | The first search, ms: 900,000 buffered scans in 1,000 shards with 8 GiB, alternating fills | 979, 1,032, 954 | 743, 690, 635 |
+
+Probing a run's filter before its key range was to save an order's cache misses. It took 52, 49, 52 ms of CPU time against 46, 43, 42, and was reverted by the commit after "Probe a run's filter of postings before its key range".
+The tables' share of the descriptors stayed at an eighth, because a node exits if it cannot open a log segment.
+
 ## What remains
 
-- The first search after a long time without one indexes all write buffers of the primaries. Directly after the fill of 20 million, it took 4.6 s on the four cores, and the next 60 searches had a p99 of up to 236 ms beside the merges.
+- The p99 of that one node still misses 100 ms. Copies keep up to 15 small runs, and the count seeks in thousands of them. With a descriptor limit of 20,000, opening and closing their files takes 40% of the node's CPU time.
+- The merge scheduler still plans all due merges after each one. It could keep the plans of unchanged copies.
+- The first search after a long time without one indexes all write buffers of the primaries. On one thread, it took 4.6 s on the four cores directly after the fill of 20 million, and the next 60 searches had a p99 of up to 236 ms beside the merges.
 - A search costs each node a few microseconds for each run of each primary, nearly all of it cache misses. One filter or one range of values for each copy would save most of that.
 - A flush could put its postings into the documents' file, which saves a creation and an fsync for each copy, and half of the files.
 - The count of a rare value takes a seek for every two or three matches. A count for each value in a run's summary would spare those seeks, but needs a new format and the number of replaced documents.
