@@ -27,7 +27,7 @@ During an upgrade the clients send no empty update in a `_bulk`, because the pre
 | `02cb4cb`: external versions for scans that chaos deletes | The old workload was wrong. A `create` without an answer may apply at any later time, also after the delete. The checks are unchanged, and all other scans use `create` |
 | `b749a01`: the audit ignores recently failed requests in `status` | Right during the load, whose requests have timeouts from 100 ms. It also dropped the status's own health. That must now be green unless a problem is listed, and after the load no problem may remain |
 | `75be653`: it ignores a silent node while any link is blocked | The old check was wrong, since that report is true. It is now accepted only for the two ends of a blocked link |
-| `d7af2be`: `slow-node` continues without a verdict | Not loosened: before, it slept and looked for none. No promise bounds a verdict on pauses of 20 ms. `TestSlowNodeLosesItsRolesAndReturns` requires one |
+| `d7af2be`: `slow-node` continues without a verdict | Not loosened: before, it slept and looked for none. No promise bounds a verdict on pauses of 20 ms. `TestTimedSlowNodesLoseTheirRolesAndReturn` requires one |
 | `846d1ba`: erasure only after the load | Restored: it must succeed under load once the cluster is healthy, and CI now runs it. The scenario takes about 40 s |
 | `846d1ba`: no time limit without a majority | Already restored by `TestTimedRunKeepsPromises` |
 | `1dbc0e2`: `TestBitFlipsAreRepaired` | The old check was wrong, since a short log needs no snapshot. The new one passed if any one id changed. Every damaged copy must now be replaced |

@@ -55,9 +55,13 @@ Our emulations did not reproduce a long fill, so that is unproven. Every scenari
 
 | Emulation on 4 cores, after that fix | Result |
 |---|---|
-| Real-time processes take half of each core | All pass. The longest takes 66 s |
+| Real-time processes take half of each core, with `-parallel 3` | All pass. The longest takes 66 s |
+| The same with `-parallel 5` | 270 s. `slow-node` got no verdict in 3 minutes, and `rack-and-stalling-disk` no log copy |
 | SIGSTOP holds each server for about half of the time, in bursts of 8 ms | 336 s with `-parallel 5`. The longest that passes takes 135 s. It cannot run the scenarios that pause a node, because its SIGCONT ends their pause |
 | The same in bursts of 25 ms, some of up to 1 s | Three scenarios do not become green within 3 minutes. Every node then has a real fault |
+
+Those two scenarios and `slow-disk` need verdicts that the leader withholds, by design, during a shortage of CPU time. We infer that cause from the code.
+They now run in the timed step, with the same checks and limits, where each passed 4 of 4 runs under that emulation. A machine that is short of CPU time even then can still fail them.
 
 **Open: a slow node returns late while all nodes are short of CPU time.** Most of the remaining time is the wait for green under load. After the fault of `slow-disk` had ended, that took 57 and 113 s, of the 180 s allowed.
 From the code, the cause is an asymmetry: `reviewSuspect` starts no verdict while most nodes are short of CPU time, but `reviewSlowNode` still restarts the probation for their lateness.

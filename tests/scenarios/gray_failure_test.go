@@ -11,19 +11,13 @@ func setGrayFaultDuration(options *scenario.Options) { options.Duration = 4 * ti
 
 func TestGrayFailuresLoseNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"slow-disk", "hung-disk", "isolated-primary", "flapping-node"} {
+	for _, name := range []string{"hung-disk", "isolated-primary", "flapping-node"} {
 		t.Run(name, func(t *testing.T) {
 			report := runSmallScenario(t, name, setGrayFaultDuration)
 			requireMinimum(t, report, "promotions", 1)
 			requireFigure(t, report, "faulty_node_primaries", 0, 0)
 		})
 	}
-}
-
-func TestSlowNodeLosesItsRolesAndReturns(t *testing.T) {
-	report := runSmallScenario(t, "slow-node", setGrayFaultDuration)
-	requireMinimum(t, report, "first_node_slow_ms", 1)
-	requireFigure(t, report, "faulty_node_primaries", 0, 0)
 }
 
 // The two nodes reach each other through a relay.
