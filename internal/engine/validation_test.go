@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +31,46 @@ func TestChecksumFindsCorruptionBehindTheBlockCache(t *testing.T) {
 		}
 		requireEqual(t, "damaged copies", e.getDamaged(), []protocol.CopyID{1})
 		requireNoError(t, e.Close())
+	}
+}
+
+// The bytes that no block's checksum covers are at the end of a table, so the stride is 1 there.
+func TestChecksumAndScrubFindEveryFlipThatATransferRejects(t *testing.T) {
+	const tailSize, stride = 64, 29
+	original, m := createClosedStore(t)
+	path := listTablePaths(t, original)[0]
+	size := len(getFileContents(t, original, path))
+	checks := map[string]func(e *testEngine) error{
+		"ValidateCopy": func(e *testEngine) error {
+			return e.ValidateCopy(t.Context(), 1, func(int) error { return nil })
+		},
+		"WaitForChecksum": func(e *testEngine) error {
+			position := m.log[len(m.log)-1].Position
+			position.SeqNo++
+			e.Apply(1, []protocol.Entry{{Position: position, Operation: protocol.OperationChecksum}})
+			_, _, err := e.WaitForChecksum(t.Context(), 1, position.SeqNo)
+			return err
+		},
+	}
+	for offset := range size {
+		if offset%stride != 0 && offset < size-tailSize {
+			continue
+		}
+		for name, runCheck := range checks {
+			disk := original.CrashClone(vfs.CrashCloneCfg{})
+			e := openTestEngine(t, disk, 0)
+			e.waitForFilters(t, 1)
+			getFileContents(t, disk, path)[offset] ^= 1 << (offset % 8)
+			view := e.store.OpenView(1)
+			if view.ListTables()[0].CopyTo(io.Discard) == nil {
+				t.Errorf("offset=%d of size=%d: CopyTo returned nil, expected an error", offset, size)
+			}
+			view.Close()
+			if err := runCheck(e); !errors.Is(err, ErrDamagedCopy) || !e.ListCopies()[1] {
+				t.Errorf("offset=%d of size=%d: %s returned %v, expected ErrDamagedCopy and a damaged copy", offset, size, name, err)
+			}
+			requireNoError(t, e.Close())
+		}
 	}
 }
 

@@ -159,6 +159,7 @@ Data without a checksum, or a file whose absence looked like its end. See [the l
 - [A copy stayed damaged after its manifest was put back](restored-manifest-never-returns.md)
 - [A truncated segment passed for intact without `log.synced`](truncated-segment-without-marker.md)
 - [A read error on a redundant file failed every start](unreadable-file-prevents-start.md)
+- [`verify` passed a table that a transfer rejected](verify-misses-table-padding.md)
 - [A zeroed last batch was not detected if log.synced was lost too](zeroed-log-tail-without-marker.md)
 - [A read of the log ended early when a segment was trimmed beside it](log-read-meets-trim.md)
 

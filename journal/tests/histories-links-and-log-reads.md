@@ -8,7 +8,7 @@ It ran on three cores of a machine with a load average of 50 to 130. Only the te
 **One transient I/O error made log entries count as trimmed. Fixed.** `41ab6549` had dropped the second attempt of a read that found nothing. [The bug's file](../bugs/log-read-meets-trim.md) has the effect.
 `TestReadIsRepeatedOnceAfterAnError` passes before that commit, fails with it, and passes with the fix. Two consecutive errors still have that effect, as before.
 
-**`verify` misses a flipped bit in the padding of a table's footer. Not changed.** No read uses those bytes, but the hash of the whole file covers them. This run failed:
+**`verify` misses a flipped bit in the padding of a table's footer. Fixed later.** No read uses those bytes, but the hash of the whole file covers them. This run failed:
 
 ```sh
 go run ./tests/audit run --upgrade-from RELEASE_0_4_0 --clients 12 --duration 120s --operations 50000 --settle-timeout 120s --seed 5703 \
@@ -23,7 +23,7 @@ The shard then waited for an operator, as the protocol requires after those thre
 After `accept-data-loss` on the restarted member, the shard's one document was readable. The cluster was at version 4, which links no tables.
 
 The miss repeats on three nodes, also with release 0.4.0: `verify` passes after a flip 31 bytes before the end of a table, and marks the copy damaged after a flip at offset 20.
-Hashing the files would make `verify` read everything twice, so the manual now states the limit. The `corruption` scenario can fail like this again, because it relies on `verify`. CI does not select it.
+`verify` now hashes the files too. [The bug's file](../bugs/verify-misses-table-padding.md) has the cost.
 
 ## What held
 

@@ -190,14 +190,6 @@ func (f *Filter) IsLoaded() bool {
 	return f.lines.Load() != nil || f.GetSize() == 0
 }
 
-// ValidateFilters reads the table's filters from its file, and checks their checksums.
-func (t *Table) ValidateFilters() (err error) {
-	for kind := range FilterKindCount {
-		err = errors.Join(err, t.Filters[kind].readAllPages(func([]byte) {}))
-	}
-	return err
-}
-
 // Load reads the whole filter into memory.
 func (f *Filter) Load() error {
 	lines := make([]byte, 0, f.GetSize())
