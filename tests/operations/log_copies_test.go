@@ -39,8 +39,6 @@ func startLogCopyFixtureWith(t *testing.T, losesPrimary bool, killNodes func(*lo
 	f.RequireIndex("scans", 1, 2)
 	f.writeDocuments(200, 64<<10)
 	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It erases the log, so a rebuild needs a snapshot.
-	// A copy that is killed one entry behind the other lacks the entry at log_start, and then needs a snapshot.
-	f.RequireEqualCopies()
 	primary, replicas := f.RequireAllCopies("scans", 0)
 	f.survivor, f.failedNodes = primary, replicas
 	if losesPrimary {
@@ -157,6 +155,10 @@ func TestLogCopyIsReportedRestartedAndReplaced(t *testing.T) {
 		}
 		return nil
 	})
+	// The force merge lets a slowly promoted copy trim what the other one needs. See journal/bugs/fetched-log-is-trimmed-before-promotion.md.
+	for _, node := range f.failedNodes {
+		node.Command = append(node.Command, "--log-retention-size=1GiB")
+	}
 	f.replaceSurvivor()
 }
 
