@@ -69,6 +69,7 @@ func TestRestoreFollowsAChangedRate(t *testing.T) {
 }
 
 func TestRestoreContinuesWithoutANodeThatLacksTheRepository(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	t.Parallel()
 	root := t.TempDir()
 	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path=" + root}})

@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/testutil"
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
 
 func TestSlowReplicationOfFewWritesDoesNotLimitJobs(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	network := chaos.NewNetwork()
 	t.Cleanup(network.Close)
 	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, Configure: network.AddProcess})
