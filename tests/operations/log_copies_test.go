@@ -97,6 +97,10 @@ func (f *logCopyFixture) requireAllDocuments() {
 func (f *logCopyFixture) replaceSurvivor() {
 	f.survivor.Kill()
 	f.RequireNoError(f.survivor.Wipe())
+	// Otherwise the first copy to fetch can trim what the other needs. See journal/bugs/fetched-log-is-trimmed-before-promotion.md.
+	for _, node := range f.failedNodes {
+		node.Command = append(node.Command, "--log-retention-size=1GiB")
+	}
 	f.RequireNoError(devcluster.StartAll(f.failedNodes...))
 	testcluster.WaitUntil(f.t, func(ctx context.Context) error {
 		primary, replicas, err := f.FindCopies(ctx, "scans", 0)
@@ -155,10 +159,6 @@ func TestLogCopyIsReportedRestartedAndReplaced(t *testing.T) {
 		}
 		return nil
 	})
-	// The force merge lets a slowly promoted copy trim what the other one needs. See journal/bugs/fetched-log-is-trimmed-before-promotion.md.
-	for _, node := range f.failedNodes {
-		node.Command = append(node.Command, "--log-retention-size=1GiB")
-	}
 	f.replaceSurvivor()
 }
 
