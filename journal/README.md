@@ -205,6 +205,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Independent check](independent-check.md)
 - [A newcomer's walkthrough](newcomer-walkthrough.md)
 - [Review of changes to fault tests](tests/review-of-test-changes.md)
+- [The tests on a busy machine](tests/busy-machine.md)
 - [Review of the server changes](tests/review-of-server-changes.md)
 - [Review of the fixes to access, the log, restores and tests](tests/review-of-access-and-log-fixes.md)
 - [Review of backups](tests/review-of-backups.md)

@@ -66,3 +66,14 @@ They now run in the timed step, with the same checks and limits, where each pass
 **Open: a slow node returns late while all nodes are short of CPU time.** Most of the remaining time is the wait for green under load. After the fault of `slow-disk` had ended, that took 57 and 113 s, of the 180 s allowed.
 From the code, the cause is an asymmetry: `reviewSuspect` starts no verdict while most nodes are short of CPU time, but `reviewSlowNode` still restarts the probation for their lateness.
 Ignoring that lateness would also readmit a node that is really slow, which could then get no new verdict. Comparing it with the other nodes, as `areStallsCommon` does for stalls, has not been tried.
+
+## With an empty build cache
+
+For release 0.5.0 the limit is 5 minutes on 8 cores. These runs had a fresh clone, an empty build cache, downloaded modules and the user `nobody`, on a shared machine. All passed.
+
+| | Seconds | CPU seconds | Slowest packages, seconds |
+|---|---|---|---|
+| Before, two runs | 242, 252 | 1,537, 1,588 | `backup` 124 and 127, `operations` 94, `faults` 82 and 87 |
+| With two backup tests of 40 s behind `SYNCSET_LONG_TESTS` | 249 | 1,560 | `operations` 79, `faults` 72, `engine` 71 |
+
+The change halved `tests/backup`, and gained nothing overall: CPU time alone accounts for 195 s. Some other processes shared the cores in the last two runs.

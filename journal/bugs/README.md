@@ -195,6 +195,7 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 A rule for one copy overlooked racks, other moves or a node's earlier failures.
 
 - [After a purged deletion, a rebuild sends the cleaned partitions again](cleaned-partitions-are-sent-again.md)
+- [A copy trims the entries that it fetches from a log copy (open)](fetched-log-is-trimmed-before-promotion.md)
 - [A restart during rebalancing put two copies in one rack](copies-share-rack.md)
 - [The copies of a node in a crash loop were never rebuilt](crash-loop-prevents-rebuild.md)
 - [A controller in a crash loop prevented every rebuild](elections-postpone-rebuild.md)
