@@ -179,6 +179,31 @@ For the others we infer the same cause. The simulator's checker makes the same a
    One stall promoted about 120 copies on the node with 2.5 cores left. A node has most of its shards in common with only two or three nodes of each other rack, so one bad pair holds up 6% of all shards, and most batches.
 5. **The load of slow nodes falls on few others.** One node held about 1,100 log copies. Another led all of its 375 shards, and sent 208 of at most 246 MB/s.
 
+## The code of the release
+
+One run of `5d8b6075`, on other virtual machines, with the same method and no injected disk limit. 17 of 18 generators counted, by the calibration's rule.
+Nothing was lost, stale or wrong in 130 million operations and 83 million documents that were read back, and `verify` found no difference among the 8,509 copies that were in sync. **No operation was abandoned or failed. It missed every latency target.**
+
+| Phase | Took | Limit | Half; 90%; last | The median node's 8 cores: busy; stolen | Its disk busy | Why the last were last |
+|---|---|---|---|---|---|---|
+| Fill | 60 s | 20 s | Generators: 57; 60; 60 s | Not extracted | | No tail |
+| Healthy: single writes; batches; reads | p50 24; 46; 23 ms, p99 100; 301; 80 ms | 4.2 ms | | 4.3; 0.3 | 42% | Slower machines: the hosts took up to 4.1 cores from a node, and two nodes were declared slow |
+| The rack's loss | A leader at 0.23 s, the verdict at 0.39 s, promotions at 0.44 s | 0.02 s after the silence is noticed | Generators' longest wait: 0.96; 1.01; 1.04 s | | | Not examined. One node was declared slow at 1.2 s |
+| Rack down: single writes; batches; reads | p50 22; 42; 22 ms, p99 131; 212; 99 ms | 4.2 ms | | 4.4; 0.1 | 33% | The median second's p99 was 63 ms, and the worst was that of the loss, with 709 ms |
+| Backup | 168 s | 81 s | Nodes: 115; 166; 168 s | As above | | Not examined |
+| Catch-up | 494 of 9,003 copies were not in sync 130 s after the return | 19 s | No separate figures, because slow verdicts reopened it | 4.5; 0.3 | 46% | Slower machines: 12 verdicts. One returned node lost up to 6.2 cores, and was slow from second 17 to the end |
+| During it: single writes; batches; reads | p50 33; 93; 30 ms, p99 2,392; 2,294; 606 ms | 4.2 ms | | As above | | The median second's p99 was 137 ms. The longest wait, 5.0 s, came 8 s after the return, when two live nodes were declared slow |
+
+**Answers to question 6.** The code carries the load with a rack down on these hosts, at the latency of the third run, so the three commits do not cause the collapse by themselves. Whether it would survive the fourth run's hosts is not shown.
+The catch-up made 6,704 additions instead of 23,172, so the loop is gone, but it did not finish.
+
+**What stands in the way**, in order:
+
+1. **The return of a rack is now the worst phase**, and four times as slow at the p99 as in the third run. Two live nodes were declared slow 7 and 9 s after it. We guess that serving the catch-up overloaded them, but did not test that.
+2. **These hosts.** A read without any fault has a p50 of 23 ms, while the median node is idle for two fifths of its time.
+3. **Each slow verdict removes up to 375 copies**, which then catch up beside the returned rack.
+4. **Handoffs do not stop:** 1,200 to 3,300 in each long phase.
+
 ## Three machines
 
 One run of `d4aeab3` with three such nodes, two generators and an eighth of the load answered the first question. Nothing was lost or wrong.
