@@ -115,7 +115,7 @@ func TestRebuildLeavesASlowNodeWhoseDiskHangs(t *testing.T) {
 	runSubstitutionTest(t, 20*time.Second, func(s *substitutionTest) {
 		s.loseAllButASlowNode()
 		s.stallDisk(s.nodes[4], 300*time.Millisecond, time.Hour)
-		s.measureLongestWait(30 * time.Second)
+		s.requireLongestWait(30*time.Second, 2*time.Second)
 		s.requireNoLogCopy()
 		s.requireLongestWait(2*time.Second, fastWriteLatency)
 	})
