@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -102,4 +104,27 @@ func TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther(t *testing.T) {
 		g.proxies[(slowIndex+offset)%3].silentNodeConnectionCount.Store(1 << 30)
 	}
 	node.putSetting("key", "value")
+}
+
+// The takeover test also passes without a suspension, because the successor wins some of the repeated handovers.
+func TestLeaderSuspendsTheElectionsOfEveryVoter(t *testing.T) {
+	g := startGroup(t, 3)
+	g.waitForVoters()
+	waitUntil(t, "every voter has the leader's suspension, and sends no pre-vote", func() bool {
+		leader := g.findLeader()
+		if leader < 0 {
+			return false
+		}
+		l, _ := g.controllers[leader].getLeadership()
+		if l == nil || l.suspendElections(time.Second) == 0 {
+			return false
+		}
+		return !slices.ContainsFunc(g.controllers, func(c *Controller) bool {
+			backoff := &c.getMember().elections.backoff
+			_, err := backoff.getCallTimeout(true)
+			backoff.mutex.Lock()
+			defer backoff.mutex.Unlock()
+			return backoff.suspensionTerm != l.term || !errors.Is(err, errAwaitingCandidate)
+		})
+	})
 }

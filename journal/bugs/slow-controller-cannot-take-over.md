@@ -14,6 +14,7 @@ One handover then sufficed, and the write took 1.4 s. With five controllers and 
 
 **Elsewhere.** The other handovers do not depend on one particular successor.
 
-**Test.** `TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther` fails without the fix.
+**Test.** `TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther` failed without the fix, but now passes without it, after up to four handovers.
+`TestLeaderSuspendsTheElectionsOfEveryVoter` fails if the voters are not suspended. No test fails if a handover omits the call.
 
 **Cost.** The call `PEER_CALL_SUSPEND_ELECTIONS`, from cluster version 4. If the leader or the successor fails during such a handover, the next election is delayed by up to 8 s.
