@@ -150,7 +150,8 @@ func (f grayFault) executeScenario(ctx context.Context, s *Session) error {
 	}
 	if err = SleepFor(ctx, s.Options.Duration); err == nil && f.blocksPrimaries {
 		_, err = s.WaitForStatus(ctx, "the promotions", func(status *operations.Status) bool {
-			return slices.ContainsFunc(status.Nodes, func(other operations.NodeStatus) bool { return other.Name == node.Name && other.PrimaryCount == 0 })
+			return slices.ContainsFunc(status.Nodes, func(other operations.NodeStatus) bool { return other.Name == node.Name && other.PrimaryCount == 0 }) ||
+				s.Options.IsVerdictOptional != nil && s.Options.IsVerdictOptional()
 		})
 	}
 	if err == nil {

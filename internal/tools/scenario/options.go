@@ -38,6 +38,8 @@ type Options struct {
 	// DepotCount, BacklogScanCount and CopySize are zero in scenarios that do not use them.
 	DepotCount, BacklogScanCount int
 	CopySize                     config.ByteSize
+	// IsVerdictOptional, if set, ends a gray failure's wait for the promotions once it returns true.
+	IsVerdictOptional func() bool
 	// Progress receives the timeline.
 	Progress io.Writer
 }
