@@ -60,12 +60,16 @@ Our emulations did not reproduce a long fill, so that is unproven. Every scenari
 | SIGSTOP holds each server for about half of the time, in bursts of 8 ms | 336 s with `-parallel 5`. The longest that passes takes 135 s. It cannot run the scenarios that pause a node, because its SIGCONT ends their pause |
 | The same in bursts of 25 ms, some of up to 1 s | Three scenarios do not become green within 3 minutes. Every node then has a real fault |
 
-Those two scenarios and `slow-disk` need verdicts that the leader withholds, by design, during a shortage of CPU time. We infer that cause from the code.
-They now run in the timed step, with the same checks and limits, where each passed 4 of 4 runs under that emulation. A machine that is short of CPU time even then can still fail them.
+`slow-node` and `slow-disk` need verdicts that the leader withholds, by design, during a shortage of CPU time. A stalled disk is then noticed later too.
+The three scenarios now run in the timed step, and require the reaction only if `testcluster.MonitorCPUShortage` has seen no shortage. Every check of the answers and copies always runs.
 
-**Open: a slow node returns late while all nodes are short of CPU time.** Most of the remaining time is the wait for green under load. After the fault of `slow-disk` had ended, that took 57 and 113 s, of the 180 s allowed.
-From the code, the cause is an asymmetry: `reviewSuspect` starts no verdict while most nodes are short of CPU time, but `reviewSlowNode` still restarts the probation for their lateness.
-Ignoring that lateness would also readmit a node that is really slow, which could then get no new verdict. Comparing it with the other nodes, as `areStallsCommon` does for stalls, has not been tried.
+| Run | Result |
+|---|---|
+| Real-time processes take half of each of 4 cores, four times | All 12 pass within 22 s, and each sees the shortage |
+| No shortage, and no verdicts in the server | `slow-node` fails. `slow-disk` failed one run of two. In the other the node was declared down, which moves its primaries too |
+| The same for `rack-and-stalling-disk` | It passes: we had guessed wrongly that it needs a verdict, but primaries ask for log copies themselves. It fails without log copies |
+
+Most of the remaining time was the wait for green under load, 57 and 113 s of the 180 s allowed. That was [a bug in the probation](bugs/cpu-shortage-prolongs-probation.md).
 
 ## With an empty build cache
 

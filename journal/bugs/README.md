@@ -243,6 +243,7 @@ A disk or link failed only for some operations, so heartbeats still passed. See 
 - [A leader whose appends were lost stayed the leader](leader-without-commits-is-never-replaced.md)
 - [A majority elects no leader if one voter missed promotions](majority-with-new-voters-elects-no-leader.md)
 - [Polling filled the slow link of a gateway without a leader](polling-floods-slow-gateway.md)
+- [A recovered node stayed excluded while all nodes were short of CPU time](cpu-shortage-prolongs-probation.md)
 - [Recovered nodes could keep a slow node from being excluded](probation-blocks-slow-verdict.md)
 - [A rebuild is never relayed around a link that drops large packets](rebuild-stalls-on-mtu-black-hole.md)
 - [A replica with slow syncs never replaced a hung primary](seal-timeout-keeps-hung-primary.md)

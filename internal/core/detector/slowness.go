@@ -228,7 +228,7 @@ func (h *slownessHistory) endVerdict(now time.Duration) {
 func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 	h := &monitor.slowness
 	for _, rule := range probationRules {
-		if late := d.findLateAcknowledgements(monitor, rule); late.satisfiesRule(rule) && !d.areStallsCommon(monitor, late, rule) {
+		if late := d.findLateAcknowledgements(monitor, rule); late.satisfiesRule(rule) && !d.matchesBackground(monitor, late, rule) {
 			_, lastTime := late.countStalls()
 			h.lastSlowTime = max(h.lastSlowTime, lastTime)
 		}
@@ -274,13 +274,17 @@ func (d *Detector) getMaxFaultyNodeCount() int {
 	return max(2, len(d.monitorList)/faultyNodeDivisor)
 }
 
-// areStallsCommon reports whether rule counts stalls, and the rest of the cluster stalls about as often as the node.
-func (d *Detector) areStallsCommon(monitor *NodeMonitor, late lateReports, rule latencyRule) bool {
-	if rule.minStallCount == 0 {
+// matchesBackground reports whether the rest of the cluster is late about as often as the slow node. That excuses stalls.
+// During a shortage of CPU time it excuses any lateness without the contrast of a verdict. No verdict starts then, so the node cannot flap.
+func (d *Detector) matchesBackground(monitor *NodeMonitor, late lateReports, rule latencyRule) bool {
+	factor := float64(probationContrastFactor)
+	if d.areMostNodesShortOfCPU() {
+		factor = contrastFactor
+	} else if rule.minStallCount == 0 {
 		return false
 	}
 	share, _ := d.getBackgroundShare(monitor, backgroundKey{rule: rule})
-	return late.getShare() < probationContrastFactor*share
+	return late.getShare() < factor*share
 }
 
 // CanSpareCopy reports whether enough members of the shard, other than one on node, work and will keep working,
