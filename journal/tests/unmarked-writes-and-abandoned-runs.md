@@ -1,6 +1,6 @@
 # A test of the proofs about unmarked writes, and of abandoned snapshot runs
 
-This is a model-labelled test by a reader who had not written the code. It ran from 13:00 to 14:01, on three cores of a busy machine, and followed the main branch from `59cd828e`.
+This is a model-labelled test by a reader who had not written the code. It ran from 13:00 to 14:01, on three cores of a busy machine, and followed the main branch from `59cd828e` to `f1a06e2d`.
 It aimed at five changes of that day (`96f49f6b`, `2391462a`, `66ad66ef`, `cbaad240` and `61fb7d14`), and then at recovery, salvage and retention through the runbook's commands.
 
 ## Finds
@@ -18,9 +18,9 @@ A recovery without risks had to keep every acknowledged write of a reported copy
 | Subject | Method | Result |
 |---|---|---|
 | The term ranges, and verified promotions | About 20,000 scripts | About 3,000 reached a proof across an unverified term. None was wrong at cluster version 5 |
-| Two or three old disks of four, with TLS and a gateway | Up to six crashes, failovers, recoveries or replica changes followed. The script then salvaged and imported only from the nodes that `status` named | 64 cycles, of which 44 lost writes. Every write that had reached the intact node returned |
+| Two or three old disks of four, with TLS and a gateway | Up to six crashes, failovers, recoveries or replica changes followed. The script then salvaged and imported only from the nodes that `status` named | 79 cycles, of which 53 lost writes. Every write that had reached the intact node returned |
 | The same, upgraded from 0.4.0 | Some cycles finalized in between | 16 cycles and 9 losses, all repaired |
-| The same, with an old controller disk too | Nodes that exited led to `recover-cluster` | 36 cycles and 23 losses, all repaired |
+| The same, with an old controller disk too | Nodes that exited led to `recover-cluster` | 50 cycles and 35 losses, all repaired |
 | One old disk in a mixed cluster | Each start chose release 0.4.0 or this one at random, except for one node and for a controller before a recovery | 13 cycles and 14 recoveries, without a loss or `--accept-data-loss` |
 | Abandoned runs of a policy | 87 crashes, pauses, edits and recoveries within 0.3 s of a start record | 29 records were deleted, and none of the 86 complete snapshots. None was listed as `FAILED`. Each restored snapshot had all earlier writes |
 | A policy's real failure | A full repository, then a crash and a recovery | The `FAILED` snapshot stayed |
