@@ -32,7 +32,10 @@ func (e *Engine) reportReadError(copyID protocol.CopyID, err error) {
 
 // MarkDamaged stops a copy's reads and flushes, and calls OnDamaged unless the copy was damaged already.
 func (e *Engine) MarkDamaged(copyID protocol.CopyID, cause error) {
-	e.store.DistrustTables(copyID)
+	e.copiesMutex.RLock() // The store can report a copy before Open, which holds this lock, has set e.store.
+	store := e.store
+	e.copiesMutex.RUnlock()
+	store.DistrustTables(copyID)
 	if e.setDamaged(copyID, true) {
 		e.options.Logger.Error("copy is damaged", "copy", copyID, "error", cause)
 		if e.options.OnDamaged != nil && e.lifetime.Err() == nil {

@@ -13,3 +13,6 @@ By calculation, 5 TB then took up to 26 hours, and 1.4 hours at 1 GB/s. Each sha
 `TestCorruptedTableOfAReturningNodeIsReplaced` and `internal/engine/linked_tables_test.go` flip a bit in a kept table, and fail if all links are trusted. `TestOnlyACopyThatCouldHaveCaughtUpIsAnIntactPredecessor` has the rule's cases.
 
 **Cost.** As after a catch-up from the log, a corrupted block stays in an in-sync copy until a read, a merge, the scrub or `verify` finds it. A node that restarts again during its return checks the hashes of the copies that it has not finished.
+
+**A race in the fix.** `MarkDamaged` used the engine's store before it waited for `Open`, and the store's filter loader can find damage before `Open` has set that field. A node that started with a damaged filter could have crashed.
+The race detector found it in the whole CI run, because only the new tests had run under it. The two tests of bit flips in tables failed 3 of 12 runs under `-race` before the wait was added, and none of 12 after.
