@@ -184,6 +184,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A test of grants on searches](tests/search-grants.md)
 - [A test of searches in large documents, of a tail's users, and of alias fences](tests/searches-tails-and-fences.md)
 - [A test of encoded request histories, unchecked links and repeated log reads](tests/histories-links-and-log-reads.md)
+- [A test of the search path under the race detector, and a second reading of the changed tests](tests/search-races-and-changed-tests.md)
 - [A test of the write path](tests/the-write-path.md)
 - [A test of the busy event loop and of the evidence of isolation](tests/event-loop-and-isolation.md)
 - [A test of the status, the upgrade and the engine's port](tests/status-and-upgrade.md)

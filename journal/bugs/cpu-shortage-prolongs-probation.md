@@ -8,7 +8,7 @@
 That started no verdict, but each review restarted the probation. Only stalls were compared with the rest of the cluster.
 
 **Fix.** While most nodes are short of CPU time, lateness restarts the probation only at four times the share of the rest, which is the contrast that a verdict needs.
-No verdict for lateness starts during the shortage, so the node cannot flap. Without a shortage nothing changes.
+No verdict for lateness starts during the shortage, so the node returns at most [once per shortage](../tests/search-races-and-changed-tests.md#a-slow-node-during-a-shortage-of-cpu-time). Without a shortage nothing changes.
 Ignoring all lateness was rejected, because it would also readmit a node that is really slow.
 
 **Test.** `TestSlowNodeReturnsDuringACPUShortageOnceItMatchesTheOthers` failed without the fix. It also requires that a node with a long delay stays excluded.
