@@ -49,6 +49,8 @@ type shardCopy struct {
 	// startedMemberCount is that of the last state that did not list the copy.
 	startedMemberCount int
 	verdict            lineageVerdict
+	// inheritedTerm is the latest term whose primary was a verified member under one that had this copy's committed writes.
+	inheritedTerm uint64
 	// hasAnsweredPrimary is set if the last Append that was compared with the log found no divergence. replacementID is the
 	// copy that has then replaced this one on its node, or zero. Neither is persisted.
 	hasAnsweredPrimary bool

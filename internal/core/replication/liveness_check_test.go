@@ -47,7 +47,7 @@ func TestReturningNodeDropsUnlistedCopyOnlyIfMembersAreAlive(t *testing.T) {
 	}
 	for _, isAlive := range []bool{false, true} {
 		f := &hostFixture{}
-		f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Applied: protocol.Position{Term: 1, SeqNo: 9}}})
+		f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Applied: protocol.Position{Term: 2, SeqNo: 9}}})
 		f.ApplyState(buildMemberState(1, true), 3, nil, true)
 		f.ApplyState(buildMemberState(2, isAlive), 3, nil, false)
 		f.finishLivenessCheck()

@@ -28,7 +28,29 @@ func (c *shardCopy) mayHoldLostWrites() bool {
 	if c.isListed || c.config == nil || c.verdict == verdictContained || c.isLossAccepted() {
 		return false
 	}
-	return c.verdict == verdictMissing || c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId()) && c.getCommittedWriteSeqNo() > 0
+	return c.verdict == verdictMissing || (c.canAskPrimary() || !c.isContainedInPrimary()) && c.getCommittedWriteSeqNo() > 0
+}
+
+// canAskPrimary is false while the primary runs release 0.4.0.
+func (c *shardCopy) canAskPrimary() bool {
+	return c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId())
+}
+
+// isContainedInPrimary reports whether the primary has the copy's committed writes, by a proof that needs no answer: the copy's
+// log ends in the primary's term, or that term is inheritedTerm.
+func (c *shardCopy) isContainedInPrimary() bool {
+	return max(c.log.getLast().Term, c.inheritedTerm) == c.config.PrimaryTerm
+}
+
+// updateInheritedTerm precedes the change to next. A verified member has every committed write of its primary until it restarts.
+// A copy on a full disk needs this proof, because it cannot store the no-op of its successor.
+func (c *shardCopy) updateInheritedTerm(next *protocol.Shard) {
+	if c.config == nil || next.GetPrimaryTerm() != c.config.PrimaryTerm+1 || !c.isContainedInPrimary() {
+		return
+	}
+	if incarnation := c.config.FindMember(next.PrimaryCopyId).GetVerifiedIncarnation(); incarnation != 0 && incarnation == next.PrimaryIncarnation {
+		c.inheritedTerm = next.PrimaryTerm
+	}
 }
 
 // isLossAccepted reports whether an operator has given up the writes of this unlisted copy that its shard lacks.
@@ -47,6 +69,7 @@ func (c *shardCopy) hasDiverged() bool {
 
 // updateVerdict precedes the change to next. After discard-kept-copies, a listed copy that has diverged is rebuilt like a damaged one.
 func (c *shardCopy) updateVerdict(next *protocol.Shard) {
+	c.updateInheritedTerm(next)
 	switch {
 	case c.config == nil || c.verdict == verdictDiscarded:
 	case next.GetDiscardCount() > c.config.DiscardCount && c.hasDiverged():
@@ -63,7 +86,7 @@ func (m *CopyManager) sendLineageChecks() {
 	}
 	m.nextLineageCheck = m.now + m.options.FailureTimeout
 	for _, c := range m.orderedCopies {
-		if c.verdict == verdictPending && c.mayHoldLostWrites() {
+		if c.verdict == verdictPending && c.mayHoldLostWrites() && c.canAskPrimary() {
 			c.sendLineageCheck(c.getCommittedWriteSeqNo())
 		}
 		if c.needsSuffixCheck() {
