@@ -107,6 +107,7 @@ A deletion or an operator's override relied on a state that omitted a copy.
 - [`--allow-empty-primary` skipped the check for a more recent copy](empty-primary-ignores-later-copy.md)
 - [A failed start deleted the manifests of intact copies](failed-start-deletes-manifests.md)
 - [A paused node deleted a shard's last copy if that copy was already unlisted](kept-copy-deleted-after-pause.md)
+- [An unlisted copy with lost writes was deleted while its primary ran release 0.4.0](unlisted-copy-deleted-under-previous-primary.md)
 - [A returning node deleted the last copy of a shard](last-copy-deleted.md)
 - [A returning node could still delete a shard's last copy](oversized-last-copy-deleted.md)
 - [After `accept-data-loss` and a restart, `status` gave advice that could not work](restart-after-data-loss-misleads.md)
@@ -183,6 +184,7 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 - [A new leader removed full members that had no replacement](new-leader-ignores-reserved-space.md)
 - [Expiry freed nothing on a disk without a free block](no-free-block-prevents-expiry.md)
 - [A rebuild fills the rest of a zone, which stops writes](rebuild-fills-the-rest-of-a-zone.md)
+- [A late disk report returned copies to a node that had released them](late-disk-report-returns-copies.md)
 - [A repeated `_forcemerge` failed for space that only the flush reserve held](repeated-force-merge-fails-for-reserve.md)
 - [Repeated starts on a full disk used up the startup reserve](repeated-starts-exhaust-reserve.md)
 - [The second start on a full disk failed](second-start-on-full-disk-fails.md)

@@ -8,8 +8,12 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// firstDiskReportTimeout bounds the wait of a full member's shard for disk reports, which nodes send every second.
-const firstDiskReportTimeout = 3 * time.Second
+// The larger of firstDiskReportTimeout and firstDiskReportTimeoutCount failure timeouts bounds a shard's wait for disk reports,
+// which nodes send every second. It exceeds the time for which a node stays up without a session to a new leader.
+const (
+	firstDiskReportTimeout      = 3 * time.Second
+	firstDiskReportTimeoutCount = 5
+)
 
 // queueShardChange keeps the latest change of each shard's primary.
 func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardChange) {
@@ -141,7 +145,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	clear(l.restartShards)
 
 	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.catalog.isUnpublished(id) }
-	l.planner.SetExpectsDiskReports(l.detector.HasNodeReturnedWithin(firstDiskReportTimeout))
+	l.planner.SetExpectsDiskReports(l.detector.HasNodeReturnedWithin(max(firstDiskReportTimeout, firstDiskReportTimeoutCount*l.options.FailureTimeout)))
 	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())
 	for _, placement := range plan.Placements {
 		if l.awaitsSavedIncarnation(placement) {
