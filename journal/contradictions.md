@@ -24,6 +24,21 @@ For these, the stronger statement should become true, or be shown to be impossib
 One more bound comes from a fix. A primary cannot both remove a failed replica after `--failure-timeout` and keep a healthy one whose replies queue behind uploads for longer: until a reply
 arrives, it sees the same in both cases. Removing healthy copies leaves acknowledged writes on fewer disks, so [it waits longer](bugs/saturated-link-removes-copies.md) while it has evidence of saturation.
 
+## Unmarked writes from before `finalize-upgrade`
+
+The stronger statement is that `recover-cluster` names every copy that holds an acknowledged write which its shard has lost. [A script](tests/unmarked-writes-and-abandoned-runs.md) broke it at cluster version 4: a copy left `in_sync` with a write
+but without its commit mark, the members acknowledged the write, and all of them returned with old disks. The loss itself is K4. With one member's disk intact, that member has the mark, and raises the alarm.
+
+**Impossible** together with the promise that a recovery after an ordinary failover needs no `--accept-data-loss`. This argument is model-labelled.
+
+- The logs are the same as after a primary that was deposed with a write which reached no replica. Only the kind of the promotion tells the two apart: whether a verified member answered.
+- At version 4, no controller may record that. A controller of release 0.4.0 applies the same command, and may become the leader or the only release after a rollback. All controllers may even have run 0.4.0 at the time.
+- The nodes cannot record it in its place. The copy's node was absent, and the members may run 0.4.0. Nor can it be derived later, because the upgrade restarts every node and so replaces every verified incarnation.
+
+So this release can name such a copy in both executions or in neither. Naming it in both would be possible, for example if `finalize-upgrade` recorded every shard's term as unverified.
+That would ask the operator to accept a loss, and warn of unproven writes, after failovers without any old disk, which [was itself a bug](bugs/second-recovery-asks-for-data-loss.md). It would also miss a copy that returns before the finalization.
+From version 5 on, the promotion is recorded, and the copy is named.
+
 ## Wording
 
 K8 (ids in tombstones), K9 (the end of an export), K10 (`/_syncset/live`, which needs no credentials and stays 200), K13 (`remove-node`), K17 (nginx tries one node), K18 (the order of restarts), K19 (`verify`),

@@ -8,7 +8,7 @@ It aimed at five changes of that day (`96f49f6b`, `2391462a`, `66ad66ef`, `cbaad
 | Find | Evidence | Fix |
 |---|---|---|
 | [`recover-cluster` dropped the unmarked writes of a later term without asking](../bugs/recovery-drops-unmarked-later-term.md). It needs two old disks, and predates those changes | 21 of 12,000 simulated scripts, and real processes | `6ac38cef` |
-| The guarantees said that an intact copy always logs the alarm before `finalize-upgrade`. An unlisted copy cannot ask a primary of release 0.4.0, and is deleted without one | With three old disks, 8 writes were lost without a warning. Release 0.4.0 alone lost 17 in that way. With all processes upgraded, `status` named the copy | The manual. Keeping such copies would stop all deletions of moved copies during an upgrade |
+| The guarantees said that an intact copy always logs the alarm before `finalize-upgrade`. An unlisted copy cannot ask a primary of release 0.4.0, and is deleted without one | With three old disks, 8 writes were lost without a warning. Release 0.4.0 alone lost 17 in that way. With all processes upgraded, `status` named the copy | [Such a copy now stays](../bugs/unlisted-copy-deleted-under-previous-primary.md), and moved copies are still deleted |
 
 ## What held
 
@@ -29,11 +29,12 @@ A recovery without risks had to keep every acknowledged write of a reported copy
 | Three damaged copies of a restored index, with TLS | The runbook, with recoveries between its steps | In four runs, all 3,900 documents were exact, and no deleted one returned |
 
 **Limits that the scripts reached.** If every member's disk is old, a write can remain only on a copy that had left `in_sync` without its commit mark. If the promotion then precedes `finalize-upgrade`, no unverified term is recorded, and a later recovery does not name that copy.
-One script showed that. In another, the ranges were right, but no disk had the write any more.
+One script showed that, and [cluster version 4 lacks the evidence to prevent it](../contradictions.md#unmarked-writes-from-before-finalize-upgrade). In another, the ranges were right, but no disk had the write any more.
 
 **Wrong guesses.** Eleven scripts seemed to drop or evict a lost write. In the eight that were traced, the copy was a log copy that began after that write, or the primary still had the write, and all disks were reverted later.
 
-**Unexplained.** In one of three runs with restarted controllers, the full node was given two copies 14 s after its deletions, and lost them 5 s later. No write was refused, and its logs were not kept.
+**Seen once.** In one of three runs with restarted controllers, the full node was given two copies 14 s after its deletions, and lost them 5 s later. No write was refused, and its logs were not kept.
+[A late disk report](../bugs/late-disk-report-returns-copies.md) does that in the planner's model, and is fixed.
 
 ## Second reading
 
@@ -43,6 +44,10 @@ One script showed that. In another, the ranges were right, but no disk had the w
 | `TestInterruptedReleaseTakesNoSecondBatch` | Stricter. The former case remains, with the same 30 s |
 | `TestRebuildPrefersASlowNodeToTheRackOfThePrimary` | Strict enough: the longest waits are 600 and 402 ms, and the limits 1 s and 420 ms |
 | `TestRebuildLeavesASlowNodeWhoseDiskHangs` | It did not bound the writes during the first 30 s of the hang, which wait up to 988 ms. **It now allows 2 s**, like the other tests of a failed member |
+
+**`6ac38cef` is correct**, by a model-labelled reading of a second reader, who had not written it. It only adds a condition to a proof, so it can name more copies and never fewer.
+Within the fault model the chosen log is the highest. A copy that does not end in an earlier term is then its prefix, and never reaches the proof, unless it is damaged or a log copy, which `describeRisk` names first.
+The simulator's check became stricter, and the commit's mutation is detected.
 
 ## Not covered
 
