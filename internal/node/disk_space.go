@@ -18,6 +18,10 @@ import (
 
 const (
 	diskSpaceInterval = 250 * time.Millisecond
+	// The writes of one interval must fit into the watermark twice, in the log and in a flush. So the disk is measured
+	// every lowSpaceInterval while it has less than lowSpaceWatermarkCount watermarks free and the node accepts writes.
+	lowSpaceInterval       = 25 * time.Millisecond
+	lowSpaceWatermarkCount = 4
 	// startDuration is how long a started node may use the space of its reserve, for a log segment and a flush.
 	startDuration = time.Second
 	// Writes are refused below the watermark: the smaller of Options.DiskReserve and 1/reservedSpaceDivisor of the
@@ -38,14 +42,22 @@ const (
 func (s *storage) monitorDiskSpace() {
 	defer s.reserves.ReleaseFlushReserve()
 	startTime := time.Now()
-	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
-		s.reserves.AdjustSizes(s.measureDiskUsage(), diskspace.Demand{
-			BufferedSize: s.engine.GetBufferedSize(), IsFlushBlocked: s.engine.IsFlushBlocked(), HasUnflushedExpiry: s.engine.HasUnflushedExpiry(),
-			IsStarting: time.Since(startTime) < startDuration || !s.log.HasWritableSegment(),
-		})
+	var adjustmentTime time.Time
+	for interval := time.Duration(0); s.tasks.sleepUnlessClosed(interval); {
+		usage := s.measureDiskUsage()
+		if time.Since(adjustmentTime) >= diskSpaceInterval {
+			adjustmentTime = time.Now()
+			s.reserves.AdjustSizes(usage, diskspace.Demand{
+				BufferedSize: s.engine.GetBufferedSize(), IsFlushBlocked: s.engine.IsFlushBlocked(), HasUnflushedExpiry: s.engine.HasUnflushedExpiry(),
+				IsStarting: time.Since(startTime) < startDuration || !s.log.HasWritableSegment(),
+			})
+		}
 		// The log cannot be trimmed before a flush, which needs space of its own.
-		if uint64(s.engine.GetBufferedSize()) > s.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
+		if s.engine.GetBufferedSize() > usage.FreeSize/maxBufferedSizeDivisor {
 			s.engine.RequestFlush()
+		}
+		if interval = diskSpaceInterval; !usage.IsFull() && usage.FreeSize < lowSpaceWatermarkCount*usage.Watermark {
+			interval = lowSpaceInterval
 		}
 	}
 }

@@ -191,6 +191,7 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 - [A full node kept outdated copies of less than 1 MiB after an expiry](small-stale-copies-keep-disk-full.md)
 - [Deleting an index on a full disk ended the nodes](state-growth-on-full-disk.md)
 - [A node that could not flush its write buffers kept no startup reserve](unflushed-writes-leave-no-reserve.md)
+- [Fast writes overran the watermark between two measurements](writes-overrun-the-watermark.md)
 
 ## Placement and rebuilds
 
