@@ -193,6 +193,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A test of two slow copies, and of the relocation of log copies](tests/control-plane-churn.md)
 - [A test of recovery beside log copies, and of full disks](tests/recovery-and-full-disks.md)
 - [A test of the proofs about unmarked writes, and of abandoned snapshot runs](tests/unmarked-writes-and-abandoned-runs.md)
+- [A test of full disks in a mixed cluster, and of three last fixes](tests/full-disks-in-a-mixed-cluster.md)
 - [The reproduction scripts that checked nothing, a 409 and a 500](tests/repro-scripts.md)
 - [Seeds of cluster version 5](seeds-of-version-5.md)
 - [A test of resumable rebuilds and of the early election](tests/rebuilds.md)
