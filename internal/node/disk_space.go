@@ -99,15 +99,19 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 		report.PreviousLoad, previousLoad = previousLoad, cmp.Or(report.Load, previousLoad)
 		report.DeletionDelaySeconds = uint32(math.Ceil(replication.GetLivenessCheckDelay(s.options.FailureTimeout).Seconds()))
 		report.CopySizes, report.AvailableSize = s.space.ListIncomingCopies()
-		var oversizedIDs []protocol.CopyID
-		for copyID := range s.engine.ListCopies() {
+		copies := s.engine.ListCopies()
+		for copyID := range copies {
 			s.discardUnneededTables(s.states.GetState(), copyID)
 			_, copySize := s.engine.GetCopyStats(copyID)
 			if size := int64(copySize) + s.engine.GetStagedSizes(copyID).GetTotal(); size >= minReportedCopySize {
 				report.CopySizes[copyID] = max(size, report.CopySizes[copyID])
 			}
+		}
+		var oversizedIDs []protocol.CopyID
+		maxRepairSize := placement.GetMaxRepairSize(report)
+		for copyID := range copies {
 			// An outdated copy of any size has a lower priority than its replacement.
-			if size := int64(s.engine.GetStoredSize(copyID)); size > 0 && placement.AddGrowthMargin(size) > report.AvailableSize {
+			if size := int64(s.engine.GetStoredSize(copyID)); size > 0 && placement.AddGrowthMargin(size) > maxRepairSize {
 				oversizedIDs = append(oversizedIDs, copyID)
 			}
 		}

@@ -189,6 +189,7 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 - [Repeated starts on a full disk used up the startup reserve](repeated-starts-exhaust-reserve.md)
 - [The second start on a full disk failed](second-start-on-full-disk-fails.md)
 - [A full node kept outdated copies of less than 1 MiB after an expiry](small-stale-copies-keep-disk-full.md)
+- [Unlisted copies took the space of their own replacements](unlisted-copies-block-their-replacements.md)
 - [Deleting an index on a full disk ended the nodes](state-growth-on-full-disk.md)
 - [A node that could not flush its write buffers kept no startup reserve](unflushed-writes-leave-no-reserve.md)
 - [Fast writes overran the watermark between two measurements](writes-overrun-the-watermark.md)

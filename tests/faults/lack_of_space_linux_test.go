@@ -108,3 +108,40 @@ func TestGrowingDataTakesOnlySomeCopiesOffTheOnlyDiskOfARack(t *testing.T) {
 	f.RequireGreen()
 	f.RequireEqualCopies()
 }
+
+// The available space suffices for one more copy, but not for the headroom that a repair must leave.
+func TestUnlistedCopiesAreDeletedIfTheirReplacementsLackHeadroom(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	const availableSize = 13 << 20
+	f := startWithDiskSizes(t, 400, 400, 400)
+	small := f.GetNodes()[0]
+	f.writeThroughRefusals(0, 2000)
+	f.RequireGreen()
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
+	small.Kill()
+	setReplicaCount := func(replicaCount int) {
+		f.RequireNoError(f.RequireClient(f.GetNodes()[1]).SendJSON(t.Context(), http.MethodPut, "/scans/_settings", map[string]int{"number_of_replicas": replicaCount}, nil))
+	}
+	f.writeThroughRefusals(2000, 2100)
+	// The drain unlists the node's copies. It keeps them, because their shards lack a third copy when it returns.
+	setReplicaCount(1)
+	_, err := testcluster.RunCommand(t, "drain", small.Name, "--url", f.GetNodes()[1].URL)
+	f.RequireNoError(err)
+	setReplicaCount(2)
+	f.RequireNoError(small.Start())
+	time.Sleep(3 * time.Second) // The node's reserve files reach their sizes.
+	var usage syscall.Statfs_t
+	f.RequireNoError(syscall.Statfs(small.DataDirectory, &usage))
+	// Copies must leave 15% of the disk free.
+	diskSize := ((usage.Blocks-usage.Bfree)*uint64(usage.Bsize) + availableSize) * 100 / 85
+	f.RequireNoError(syscall.Mount("tmpfs", small.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", diskSize)))
+	time.Sleep(3 * time.Second) // The leader gets a report of the smaller disk.
+	_, err = testcluster.RunCommand(t, "undrain", small.Name, "--url", f.GetNodes()[1].URL)
+	f.RequireNoError(err)
+	testcluster.WaitUntil(t, func(context.Context) error {
+		if copyCount := f.countStartedCopies(small); copyCount < 6 {
+			return fmt.Errorf("copyCount=%d on the small disk, expected at least 6", copyCount)
+		}
+		return nil
+	})
+}

@@ -22,6 +22,12 @@ func (n *nodeEntry) getHeadroom() int64 {
 	return max(0, n.capacity/headroomDivisor-n.disk.GetTransientSize())
 }
 
+// GetMaxRepairSize returns the bytes, with the growth margin, that the repair of a shard that accepts writes may take on the report's node.
+func GetMaxRepairSize(report *protocol.DiskReport) int64 {
+	node := nodeEntry{disk: report, capacity: computeCapacity(report)}
+	return report.GetAvailableSize() - node.getHeadroom()
+}
+
 // SetDiskReport updates the free space, the copy sizes and the load of a node that exists in the state.
 func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
 	node := p.nodes[id]
