@@ -114,3 +114,70 @@ It has no TLS, reads, backup or client connections, so it does not rule out the 
 | Writes that it applied; conflicts | 4,415; 0 | 5,100; 0 | 5,954; 0 | |
 
 The phases with the replicator differ by up to a quarter, so its cost is rough. Against only the first phase it is 6.8, 8.0 and 7.9%.
+
+## The second series: `62cc8852`
+
+The search path changed after `30401c1f`, as did `verify` and the return of a slow node. The path of writes and of other reads did not.
+Another machine ran `searches index-cost` three times, `search-cpu-time small-budget-searches` and `peers` once, and `racks overload` three times. Its cores waited 22 s for their host during `peers`, and at most 7 s in any other run. No check of an answer failed.
+
+### Secondary indexes
+
+| `searches`, each run with its own fill | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| Fill, writes/s | 384,356 | 380,911 | 349,810 | |
+| The first search, ms | 340 | 294 | 334 | |
+| An order: p50; p99, ms | 18.5; 33.6 | 17.1; 61.8 | 18.3; 35.5 | 100 |
+| The newest 100: p50; p99, ms | 33.3; 50.8 | 32.0; 82.8 | 33.6; 68.9 | 100 |
+| p99 of writes, ms: alone; beside a flood of the newest; of orders | 4.2; 4.0; 3.7 | 4.0; 4.1; 3.7 | 4.6; 3.9; 3.5 | 1.5x |
+| Searches per second of those floods | 58; 119 | 63; 114 | 62; 118 | |
+| p99 of writes, ms: alone; in the first 5 s of a build | 3.5; 4.2 | 3.6; 4.2 | 3.7; 4.0 | 1.5x |
+
+With a budget of 1 GiB, one run filled at 148,376 writes/s with 4.6 million refusals. Orders and the newest scans then had a p99 of **291 and 8,358 ms**, and in a second pass one of **243 and 167 ms**.
+
+| `index-cost` | Runs | Ratio; target |
+|---|---|---|
+| 375 shards, writes/s without secondary indexes | 220,600, 205,804, 193,860 | |
+| With two | 173,721, 179,423, 159,103 | 15.6% fewer; 20%. The pairs differ by **21.3**, 12.8 and 17.9% |
+| µs per write: without; with | 46.0, 46.2, 48.0; 61.6, 55.2, 61.4 | 1.33 |
+| 24 shards with two, µs per write: ours; OpenSearch's | 41.7, 37.8, 41.7; 265.9, 272.5, 285.9 | 6.5; 5 |
+
+OpenSearch's 1.5 million writes include the warm-up of its JVM.
+
+| CPU time of a search, ms | `search-cpu-time` | OpenSearch, in the rehearsal | Ratio; target |
+|---|---|---|---|
+| An order | 126, 85, 103 | 1,663, 1,713, 1,621 | 0.06; 0.5 |
+| The newest 100 | 138, 129, 178 | 3,449, 3,542, 3,191 | 0.04; 0.5 |
+
+Each store was filled once, without replicas, and searched three times at 2 searches a second. They did not alternate, and had different machines of one type. OpenSearch had no force merge.
+
+### Peers
+
+The servers shared 12 cores, for three rounds of 3 s per row. The target is 10 for both kinds of writes. Earlier releases had required 3 for gets, 5 for histories and 3 for the p99.
+
+| Per CPU-second | 0.5.0 | OpenSearch 3.5.0 | MongoDB 8.3.7 | To the better one |
+|---|---|---|---|---|
+| Single writes | 11,143, 10,165, 11,409 | 1,285, 1,232, 1,704 | 1,219, 1,097, 956 | **8.67, 8.25, 6.69** |
+| Batches of 500 | 59,227, 50,628, 61,507 | 13,695, 13,713, 12,839 | 9,677, 6,398, 5,776 | **4.32, 3.69, 4.79** |
+| Gets | 19,490, 23,078, 19,551 | 4,217, 5,037, 5,735 | 4,870, 5,028, 4,570 | 4.00, 4.58, 3.40 |
+| Histories | 12,597, 13,077, 12,893 | 1,372, 1,663, 1,753 | 3,600, 3,556, 3,344 | **3.49, 3.67, 3.85** |
+| p99 at 7,418 writes/s, ms | 3.6, 2.9, 19.5 | 50.9, 8.3, 8.1 | 11.8, 36.1, 94.2 | 3.22, **2.83, 0.41** |
+
+### Racks and overload
+
+| Longest wait, ms | Clients of surviving nodes | All clients, with a timeout of 500 ms | Through three gateways | Target |
+|---|---|---|---|---|
+| A rack crashes | 84, 85, 75 | 84, 85, 75 | 71, 63, 69 | 100 |
+| A rack goes silent | 163, 151, 157 | 1,516, 1,518, 1,518 | 147, 154, 161 | 250 |
+
+No healthy node was declared down. A client of a silent node waits for its own timeout, once for each silent node that it tries.
+
+| Clients' timeout | Capacity, requests/s | Share that is served at twice that | Target |
+|---|---|---|---|
+| 5 s | 54,121, 59,959, 46,655 | **0.82, 0.80**, 0.92 | 0.9 |
+| 300 ms | 59,625, 52,671, 49,875 | 0.74, 0.76, 0.73 | 0.7 |
+| 300 ms, with TLS | 53,761, 48,899, 46,391 | **0.54, 0.50, 0.42** | 0.7 |
+
+## Not measured on this code
+
+One slow machine, a hot shard, rebuilds, the change feed, backups at size, the standby's catch-up from beyond the log, and the peers with more data than memory have only [earlier figures](benchmarks-before-0.5.0.md).
+[The 24 machines](where-the-time-goes.md#the-code-of-the-release) ran `5d8b6075`, which lies between the two series. The fixes after `62cc8852`, up to `b335e493`, concern nearly full disks and unlisted copies.
