@@ -379,6 +379,7 @@ The cost of a request was not proportional to the size that was charged for it. 
 - [The request histories of thousands of copies exceeded the memory budget](request-histories-exceed-budget.md)
 - [Parsed arrays were not charged to the budget](request-parsing-oom.md)
 - [A valid scroll request got 400 after it had waited for memory](scroll-400-under-memory-pressure.md)
+- [Searches are slow after a bulk load with a small memory budget](searches-slow-after-bulk-load.md)
 - [A forbidden request of 0.9 MB exhausted the memory](settings-expansion-oom.md)
 - [The removal of a grant can be refused](shortened-shared-grants-refused.md)
 - [Slow snapshots exceeded the memory budget](snapshots-exceed-memory-budget.md)
