@@ -465,3 +465,90 @@ SYNCSET_LONG_TESTS=1 go test ./tests/standby -run Chaos -v -timeout 0 -secure -s
 run_audit --seed 706 --duration 170s --operations 90000 \
   --scenarios snapshot-series,majority-loss,recover-cluster,recover-cluster-during-creation,replica-count,write-errors,aliases,two-nodes
 ```
+
+## Seventh check
+
+Model-labelled, by a model that wrote none of the product. It changed neither the product nor the checks. It repeats the sixth check's six commands with new seeds, after the last fixes of 0.5.0.
+
+**No run lost a write or returned a wrong answer.** One harness error of a reproduction script [remains unexplained](#the-reproduction-scripts).
+
+### The promises of the rewritten manual
+
+P1 to P8, the standby's guarantee and that of aliases mean what they did, so [the table above](#the-promises) still applies. No run below checks these other promises against a record of clients:
+
+| Promise | What is missing |
+|---|---|
+| [More old disks than allowed](../docs/guarantees.md#more-old-disks-than-allowed): the wait, the alarm, the quarantine, and the writes of a snapshot | The runs have one old disk at a time. Single reproduction scripts, such as `intact-copy-truncated-without-alarm`, have two |
+| Any number of controllers may have old disks if a node reaches them | The same |
+| An unlisted copy is kept while its primary runs 0.4.0 | The upgrade's runs would notice only a lost write, which needs two old disks |
+| A write is acknowledged in as many racks as before; a slow node gets the copy if the shard needs its rack | A response has only the number of copies |
+| A log copy serves within 2 s; a returning copy fetches its writes if the last complete copy is lost; `accept-data-loss` keeps them | The runs require service without that bound, and lose no disk of a last complete copy |
+| A document expires at most an eighth of the retention late; a raised retention waits for the shards; a tombstone keeps its age | The runs check only that nothing expires early or returns, and that overdue documents expire |
+| A lost zone's copies are not rebuilt elsewhere | The runs check service, and no placement |
+| The conversion of clusters before 0.4.0 | Only reproduction scripts, without a recorded load |
+
+Also not checked: power loss and clock jumps under load, and so the fsync of P7; S3; `date_histogram`, paging and scrolls of filters; queries of restored indices; full disks during the upgrade; large shards; more than one machine.
+The standby's replicators still reach the TLS clusters through plain proxies.
+
+### Runs of the seventh check
+
+All had TLS. They ran up to six at a time, beside the reproduction scripts, on 17 cores of a machine with a load average of about 35 to 110 on its 32. No run was repeated with its seed.
+"Faults" counts injected faults and operator actions.
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `0e9e28c6` | Seed 901, command 1, which reached every scenario | 315,191 | 157 | 0 |
+| `0e9e28c6` | Seed 902, command 2 | 196,360 | 112 | 0 |
+| `0e9e28c6` | Seed 903, command 3 | 227,212 | 310 | 0 |
+| `0e9e28c6` | `chaos`, seed 904, command 4 | 125,733 | 63 | 0 |
+| `0e9e28c6` | Standby, seed 905, command 5 | 10,819 writes | 63, and 27 of the replicators | 0 |
+| `0e9e28c6` | Seed 906, command 6 | 115,735 | 83 | 0 |
+| `b335e493` | Seed 912, command 2 | 188,726 | 117 | 0 |
+| `b335e493` | Seed 913, command 3 | 222,127 | 304 | 0 |
+| `b335e493` | `chaos`, seed 914, command 4 | 132,786 | 64 | 0 |
+
+`b335e493` is the last change of the product. It changes when a nearly full node deletes an unlisted copy. Commands 1, 5 and 6 did not run on it.
+
+The records and logs show that each subject occurred:
+
+| Subject | `0e9e28c6`, commands 1, 2, 3 and 6 | `b335e493`, commands 2 and 3 |
+|---|---|---|
+| Acknowledged writes | 292,998 | 127,978 |
+| Old disks of nodes; of controllers | 20; 8 | 12; 6 |
+| Log copies seen | 12 | 7 |
+| Lost zones, alone; with a stalling disk | 4; 4 | 3; 3 |
+| Answered queries | 16,736 | 7,370 |
+| Acknowledged alias swaps; write blocks | 61; 46 | 33; 26 |
+| Restored indices that were read | 38 | 12 |
+| `recover-cluster` | 9 | 2 |
+| Processes upgraded; rolled back; finalizations | 26; 13; 1 | 26; 13; 1 |
+
+The standby was promoted twice, once with a shard that had not caught up. The two runs of `chaos` had 3 and 5 full disks.
+
+### The reproduction scripts
+
+All ran from a copy with [the repairs](tests/repro-scripts.md). None showed its bug.
+
+| Commit | Scripts | Result |
+|---|---|---|
+| `889f2855` | All 160 | 158 passed, and **two ended in a harness error** |
+| `889f2855` | The six of section A (lost data and wrong answers), with and without `--control` | All passed |
+| `0e9e28c6` | All 160 | All passed |
+| `b335e493` | 15 about full, old and hung disks, and deleted copies | All passed |
+
+**`feed-stalls-on-two-windows` has a race in its set-up.** It creates five shards as soon as health counts five nodes, and requires one shard on each. One node had none.
+That set-up alone gave such a placement in 15 of 221 new clusters, with different nodes left out, and in 0 of 101 after a wait of 0.3 s. In the five cases that were inspected, a shard moved to the empty node within 3 s.
+So health counts a new node shortly before the leader places copies on it, which breaks no promise. The script passed with an added wait for the balance, which is not in the patch.
+
+**The error of `power/controller-snapshot-not-durable` is not explained.** After a successful `init` of three controllers, the first node did not answer `_cat/indices` with 200 within 30 s.
+That was before the script's first write or fault, on its FUSE file system, and the script had deleted the processes' logs. So a rare hang or exit at a cluster's first start is not excluded.
+
+| Attempt to repeat it, on `889f2855` | Starts | With that error | Slowest start |
+|---|---|---|---|
+| The script's set-up alone, partly with 12 at once on four cores | 988 | 0 | 4.0 s |
+| With one node, while processes and file systems are paused at random, for a mean of 3 to 300 ms | 1,138 | 0 | 5.6 s |
+
+Four starts of the second row failed in `init`, all at one moment, because their file system processes had ended. Two of their controllers logged a SIGHUP then, so the likely cause is the exit of the checker's shell while its children were paused.
+The script later passed twice, which shows that its own bug is fixed and explains nothing else. Set `KEEP_LOGS` to a directory to keep the logs of the scripts in `power/`.
+
+Each of the nine open bugs has its script, its row in the known issues and its journal file. This check did not run those scripts.
