@@ -551,4 +551,4 @@ That was before the script's first write or fault, on its FUSE file system, and 
 Four starts of the second row failed in `init`, all at one moment, because their file system processes had ended. Two of their controllers logged a SIGHUP then, so the likely cause is the exit of the checker's shell while its children were paused.
 The script later passed twice, which shows that its own bug is fixed and explains nothing else. Set `KEEP_LOGS` to a directory to keep the logs of the scripts in `power/`.
 
-Each of the nine open bugs has its script, its row in the known issues and its journal file. This check did not run those scripts.
+Each of the ten open bugs has its script, its row in the known issues and its journal file. This check did not run those scripts.
