@@ -64,7 +64,7 @@ func newInitCommand() *cobra.Command {
 	}
 	flags.addFlags(command, "advertised HOST:PORT of every controller, comma-separated (required)")
 	source.addFlags(command, "admin-password")
-	command.Flags().Uint32Var(&clusterVersion, "cluster-version", cluster.LatestVersion, "cluster version of a new cluster, 4 or 5; at 4, processes of release 0.4.0 can join")
+	command.Flags().Uint32Var(&clusterVersion, "cluster-version", cluster.LatestVersion, "cluster version of a new cluster, 5 or 6; at 5, processes of release 0.5.0 can join")
 	requireFlags(command, "controllers")
 	return command
 }

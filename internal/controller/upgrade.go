@@ -103,14 +103,14 @@ func (l *leadership) resumeFinalization() {
 }
 
 // convertCluster raises an older cluster to cluster.PreviousVersion. This controller leads one only after --convert-data,
-// or after a finalization by release 0.4.0 was interrupted, and either rules out a return to the older version.
+// or after a finalization by release 0.5.0 was interrupted, and either rules out a return to the older version.
 func (l *leadership) convertCluster(ctx context.Context) {
 	for ctx.Err() == nil {
 		state := l.controller.stateMachine.getState()
 		if state.HasVersion(cluster.PreviousVersion) {
 			return
 		}
-		// Controllers of release 0.4.0 can apply only the ordinary change. They stop at the other one.
+		// The ordinary change is refused while a node has last registered with an older release.
 		change := buildVersionChange(cluster.PreviousVersion, false)
 		if len(state.ListOutdatedNodes(cluster.PreviousVersion)) > 0 {
 			change.Operation = &protocol.Change_ConvertToVersion{ConvertToVersion: cluster.PreviousVersion}

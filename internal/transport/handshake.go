@@ -13,8 +13,8 @@ import (
 // The range of wire versions that this release supports. Each cluster version has one, and MinWireVersion is that of
 // cluster.PreviousVersion.
 const (
-	MinWireVersion = 6
-	MaxWireVersion = 7
+	MinWireVersion = 7
+	MaxWireVersion = 8
 )
 
 const (
@@ -92,7 +92,7 @@ func decodeHandshake(encoded []byte) (*handshake, error) {
 func checkCompatibility(local, remote *handshake) (uint16, error) {
 	version := min(local.MaxVersion, remote.MaxVersion)
 	if version < MinWireVersion {
-		return 0, fmt.Errorf("%w: the peer runs a release before 0.4.0; %s", ErrUnsupportedVersion, cluster.ConversionAdvice)
+		return 0, fmt.Errorf("%w: the peer runs a release before 0.5.0; %s", ErrUnsupportedVersion, cluster.ConversionAdvice)
 	}
 	if version < max(local.MinVersion, remote.MinVersion) {
 		return 0, fmt.Errorf("%w: this process supports %d to %d, the peer %d to %d",

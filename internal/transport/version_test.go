@@ -9,7 +9,7 @@ import (
 )
 
 func TestPreviousWireVersionIsRefusedOnOpenConnectionsToo(t *testing.T) {
-	const clusterVersion, wireVersion = cluster.Version5, 7
+	const clusterVersion, wireVersion = cluster.Version6, 8
 	server, client := startEndpoint(t, nil), startEndpoint(t, nil)
 	server.Handle(ServiceControl, func(conn *Conn) {
 		for frame, err := conn.ReadFrame(); err == nil && conn.WriteFrame(frame) == nil; {

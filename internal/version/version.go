@@ -7,7 +7,7 @@ import (
 )
 
 // number is the release that this source tree is, or will be. CHANGELOG.md has its changes.
-const number = "0.5.0"
+const number = "0.6.0"
 
 // release replaces number if scripts/build-release sets it with the linker's -X flag.
 var release string

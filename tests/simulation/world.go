@@ -105,7 +105,7 @@ func (w *world) startCluster() {
 	}
 	w.runUntil(time.Second, w.findLeaderProblem)
 	w.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: "simulation"}})
-	w.findLeader().submitChange(clustertest.BuildVersionChange(cluster.Version4))
+	w.findLeader().submitChange(clustertest.BuildVersionChange(cluster.PreviousVersion))
 	if w.operator.finalizesUpgrade {
 		w.findLeader().submitChange(clustertest.BuildFinalization())
 	}

@@ -34,7 +34,7 @@ func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryRep
 func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool, unixSeconds uint64) Recovery {
 	var recovery Recovery
 	e := newEditor(base)
-	e.convertToVersion(Version4) // The nodes have been started with --convert-data if base is older.
+	e.convertToVersion(PreviousVersion) // The nodes have been started with --convert-data if base is older.
 	copies := map[protocol.ShardID][]reportedCopy{}
 	var reportedNodes []*protocol.Node
 	for _, report := range listRecords(reports) {

@@ -11,7 +11,7 @@ import (
 // format_version of their data directories. A feature declares a named constant for the version that
 // introduced it, and asks State.HasVersion. See journal/cluster-version.md.
 const (
-	// Version1 is that of release 0.1.0. Its states have no cluster_version. No cluster runs at the versions 1 to 3
+	// Version1 is that of release 0.1.0. Its states have no cluster_version. No cluster runs at the versions 1 to 4
 	// any more: they identify data directories that need a conversion, and the rules behind isReplayBefore.
 	Version1 = 1
 	// Version2 has partitioned tables, retention, snapshots, the change feed, atomic groups and gateways.
@@ -22,15 +22,17 @@ const (
 	Version4 = 4
 	// Version5 has the features that CHANGELOG.md lists as needing finalize-upgrade in release 0.5.0.
 	Version5 = 5
+	// Version6 has the fixes that CHANGELOG.md lists as needing finalize-upgrade in release 0.6.0.
+	Version6 = 6
 
 	// PreviousVersion is the lowest at which a cluster serves, and from which a rolling upgrade starts.
-	PreviousVersion = Version4
+	PreviousVersion = Version5
 	// LatestVersion is the highest that this build supports. No feature may depend on it, since it rises.
-	LatestVersion = Version5
+	LatestVersion = Version6
 )
 
 // ConversionAdvice tells an operator who has met a process, directory or cluster below PreviousVersion how to upgrade it.
-const ConversionAdvice = "a rolling upgrade must start from release 0.4.0, after its `syncset finalize-upgrade`; " +
+const ConversionAdvice = "a rolling upgrade must start from release 0.5.0, after its `syncset finalize-upgrade`; " +
 	"or stop every process, and start each node and controller with --convert-data, after which you cannot roll back"
 
 // NewConversionError returns the refusal of a data directory whose formatVersion is below PreviousVersion.
@@ -86,17 +88,20 @@ func (e *editor) convertToVersion(version uint32) *protocol.ChangeResult {
 
 // GetOperationVersion returns the cluster version that introduced the operation of request.
 func GetOperationVersion(request *protocol.AdminRequest) uint32 {
-	const lastVersion1FieldNumber = 17 // Every later operation that is not listed here is of version 5.
+	const lastVersion1FieldNumber = 17 // Every later operation that is not listed here is of version 6.
 	switch request.GetOperation().(type) {
 	case *protocol.AdminRequest_FinalizeUpgrade, *protocol.AdminRequest_DiscardKeptCopies, *protocol.AdminRequest_ChangeUsers,
 		*protocol.AdminRequest_ChangeRepository, *protocol.AdminRequest_ReportRestore:
 		return Version2
 	case *protocol.AdminRequest_ChangeSnapshots, *protocol.AdminRequest_StartRestore, *protocol.AdminRequest_ReportRestores:
 		return Version3
+	case *protocol.AdminRequest_RaiseSnapshotFloor, *protocol.AdminRequest_ChangeStandbyPromotion, *protocol.AdminRequest_ReplicateMetadata,
+		*protocol.AdminRequest_ChangeAliases, *protocol.AdminRequest_ConfirmAliasFences:
+		return Version5
 	}
 	message := request.ProtoReflect()
 	if field := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation")); field != nil && field.Number() > lastVersion1FieldNumber {
-		return Version5
+		return Version6
 	}
 	return Version1
 }

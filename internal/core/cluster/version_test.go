@@ -13,7 +13,7 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.replaceState(clustertest.BuildUnfinalizedCluster(2, 2))
 	buildRollback := func(registrationID uint64) *protocol.Change {
 		change := clustertest.BuildRegistration(2, 2, 2, registrationID)
-		change.GetRegisterNode().MaxClusterVersion = cluster.Version4
+		change.GetRegisterNode().MaxClusterVersion = cluster.PreviousVersion
 		return change
 	}
 	preparation := clustertest.BuildFinalization()
@@ -22,7 +22,7 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.expectRefused(preparation, "node2")
 	f.expectApplied(clustertest.BuildRegistration(2, 2, 2, 3))
 	f.expectApplied(preparation)
-	f.expectRefused(buildRollback(4), "does not support cluster version 5")
+	f.expectRefused(buildRollback(4), "does not support cluster version 6")
 	wasFinalized := f.state.HasVersion(cluster.LatestVersion)
 	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.HasVersion(cluster.LatestVersion) {
 		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.HasVersion(cluster.LatestVersion))
