@@ -654,10 +654,12 @@ func (x *DeletionProgress) GetFencedShardIds() []uint64 {
 
 // Liveness is conditional on the node's incarnation.
 type Liveness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	IsAlive       bool                   `protobuf:"varint,3,opt,name=is_alive,json=isAlive,proto3" json:"is_alive,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	IsAlive     bool                   `protobuf:"varint,3,opt,name=is_alive,json=isAlive,proto3" json:"is_alive,omitempty"`
+	// The new value of Node.is_impaired. Needs cluster version 6.
+	IsImpaired    bool `protobuf:"varint,610,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *Liveness) GetIncarnation() uint64 {
 func (x *Liveness) GetIsAlive() bool {
 	if x != nil {
 		return x.IsAlive
+	}
+	return false
+}
+
+func (x *Liveness) GetIsImpaired() bool {
+	if x != nil {
+		return x.IsImpaired
 	}
 	return false
 }
@@ -1500,11 +1509,13 @@ const file_command_proto_rawDesc = "" +
 	"\x10DeletionProgress\x12\x1d\n" +
 	"\n" +
 	"index_uuid\x18\x01 \x01(\tR\tindexUuid\x12(\n" +
-	"\x10fenced_shard_ids\x18\x02 \x03(\x04R\x0efencedShardIds\"`\n" +
+	"\x10fenced_shard_ids\x18\x02 \x03(\x04R\x0efencedShardIds\"\x82\x01\n" +
 	"\bLiveness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
-	"\bis_alive\x18\x03 \x01(\bR\aisAlive\"z\n" +
+	"\bis_alive\x18\x03 \x01(\bR\aisAlive\x12 \n" +
+	"\vis_impaired\x18\xe2\x04 \x01(\bR\n" +
+	"isImpaired\"z\n" +
 	"\x0eSlownessChange\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
