@@ -85,6 +85,9 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 			if pendingShards, omittedUUIDs = omitDeletedIndices(j.Node.GetState(), snapshot, pendingShards); len(pendingShards) > 0 {
 				return nil
 			}
+			if err := j.checkFormatVersion(ctx, snapshot); err != nil {
+				return err
+			}
 			return r.CompleteSnapshot(ctx, snapshot, omittedUUIDs...)
 		})
 		switch {
@@ -110,6 +113,22 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// checkFormatVersion fails an uploaded snapshot whose shards may have formats that its start record does not announce.
+func (j snapshotJob) checkFormatVersion(ctx context.Context, snapshot *service.Backup) error {
+	requiredVersion := repository.GetRequiredClusterVersion(snapshot)
+	if requiredVersion == cluster.LatestVersion {
+		return nil
+	}
+	// The uploading nodes can have a later state, so this waits for the current one.
+	if _, err := j.Node.ReadRetentionClock(ctx); err != nil {
+		return err
+	}
+	if j.Node.GetState().HasVersion(requiredVersion + 1) {
+		return fmt.Errorf("the snapshot began at cluster version %d, and `syncset finalize-upgrade` ran before its end; take it again", requiredVersion)
+	}
+	return nil
 }
 
 // omitDeletedIndices removes the shards of deleted indices from pendingShards, and returns the uuids of those indices.

@@ -150,7 +150,7 @@ func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, r
 	} else if err := s.initializeLocation(ctx, r, repositoryName); err != nil {
 		return err
 	}
-	snapshot.FormatVersion = repository.FormatLargeParts
+	snapshot.FormatVersion = repository.SelectFormatVersion(state)
 	all := state.BuildSnapshot()
 	metadata := &protocol.StateDelta{ClusterId: all.ClusterId, Indices: indices}
 	if snapshot.IncludesGlobalState {

@@ -121,12 +121,12 @@ func (j restoreJob) readManifest(ctx context.Context, transfer repository.Transf
 	return manifest, err
 }
 
-// installCopy does nothing if the copy already has data, or is damaged and will be replaced. It downloads
+// installCopy only reads the manifest if the copy already has data, or is damaged and will be replaced. It downloads
 // only the tables that no earlier attempt has staged.
 func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfer) error {
 	if !j.Node.BeginRestore(j.copyID) {
-		_, _ = j.readManifest(ctx, transfer) // Without j.end, consumers read the shard again, so the restore need not wait.
-		return nil
+		_, err := j.readManifest(ctx, transfer) // The completion report needs j.end, which feeds, standbys and exports depend on.
+		return err
 	}
 	var applied protocol.Position
 	defer func() { j.Node.EndInstall(j.copyID, applied) }()

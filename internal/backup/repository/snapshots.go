@@ -26,6 +26,8 @@ const (
 	FormatLargeParts = 2
 	// formatSharedGrants adds User.grants_from. An earlier reader would restore those users without their grants.
 	formatSharedGrants = 3
+	// formatClusterVersion6 can have any format of that cluster version, in its records and its metadata.
+	formatClusterVersion6 = 4
 
 	recordDirectory   = "snapshots"
 	manifestDirectory = "manifests"
@@ -152,8 +154,8 @@ func (r *Repository) readListedSnapshots(ctx context.Context, records recordList
 func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string, readRecord func(context.Context, string, any) error) (*service.Backup, error) {
 	snapshot := &service.Backup{ID: id, Name: id}
 	err := readRecord(ctx, path.Join(recordDirectory, id+startSuffix), snapshot)
-	if err == nil && (snapshot.FormatVersion < FormatSmallParts || snapshot.FormatVersion > formatSharedGrants) {
-		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, formatSharedGrants)
+	if err == nil && (snapshot.FormatVersion < FormatSmallParts || snapshot.FormatVersion > formatClusterVersion6) {
+		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, formatClusterVersion6)
 	}
 	if err == nil && records.hasRecord(id, resultSuffix) {
 		err = readRecord(ctx, path.Join(recordDirectory, id+resultSuffix), &snapshot.Result)
@@ -183,7 +185,7 @@ func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Backup
 	snapshot.ID = getIDPrefix(snapshot.Name) + strings.ToLower(rand.Text()[:16])
 	snapshot.FormatVersion, snapshot.ClusterID, snapshot.StartTime = max(snapshot.FormatVersion, FormatSmallParts), metadata.ClusterId, time.Now().Add(r.ClockOffset)
 	if slices.ContainsFunc(metadata.Users, func(user *protocol.User) bool { return user.GetGrantsFrom() != "" }) {
-		snapshot.FormatVersion = formatSharedGrants
+		snapshot.FormatVersion = max(snapshot.FormatVersion, formatSharedGrants)
 	}
 	parentIDs := map[string]string{}
 	for _, other := range earlier {
