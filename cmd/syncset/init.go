@@ -76,7 +76,7 @@ func printLayoutWarnings(command *cobra.Command, controllers []*protocol.Control
 			info.Problem = ""
 		}
 	}
-	problems, warnings := operations.FindElectionRisks(controllers, clusterVersion)
+	problems, warnings := operations.FindElectionRisks(controllers)
 	for _, risk := range slices.Concat(problems, warnings) {
 		command.PrintErrln(admin.ReplaceUnprintable("Warning: " + risk.Description + " " + risk.Remedy))
 	}

@@ -168,7 +168,7 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	identity.FormatVersion++
 	requireNoError(t, opened.store.saveRecord(identityKey, identity))
 	requireNoError(t, opened.closeStores())
-	requireStartError(t, g.options[0], "format version is 6, expected 1 to 5")
+	requireStartError(t, g.options[0], "format version is 7, expected 1 to 6")
 }
 
 func FuzzVerifyChecksum(f *testing.F) {

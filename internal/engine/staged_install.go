@@ -93,7 +93,7 @@ func (e *Engine) StageTable(copyID protocol.CopyID, info TableInfo, input io.Rea
 	return e.store.StageTable(copyID, info, 0, input, nil)
 }
 
-// InstallStaged is InstallSnapshot for a Snapshot of any shard, whose tables have been staged. The caller may have
+// InstallStaged is ResumeInstall for a Snapshot of any shard, whose tables have been staged. The caller may have
 // changed the manifest's stamps.
 func (e *Engine) InstallStaged(copyID protocol.CopyID, manifest *Manifest, records io.Reader) (protocol.Position, error) {
 	return e.installCopy(copyID, func(update *storage.Update) error {

@@ -149,15 +149,6 @@ func TestSearchOfAnAliasFindsAnIndexThatATemplateHasAdded(t *testing.T) {
 	requireField(t, client.RequireStatus(200, "GET /day-2-alias/_doc/1", ""), "_index", "day-2")
 }
 
-func TestAliasesNeedClusterVersion5(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	client.RequireStatus(200, "PUT /old", "")
-	client.RequireStatus(400, "PUT /old/_alias/scans", "")
-	client.RequireStatus(400, "PUT /new", `{"aliases":{"scans":{}}}`)
-	client.RequireStatus(400, "PUT /_index_template/daily", `{"index_patterns":["day-*"],"template":{"aliases":{"scans":{}}}}`)
-	client.RequireStatus(404, "HEAD /_alias/scans", "")
-}
-
 // startServerWithGrants serves backend to a client with the grants of this text.
 func startServerWithGrants(t *testing.T, backend *apitest.Backend, texts ...string) *apitest.Client {
 	var grants access.Grants

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 )
 
@@ -54,9 +53,4 @@ func TestInvalidBlocksAreRefused(t *testing.T) {
 	client.RequireStatus(400, "PUT /sc*/_block/write", "")
 	client.RequireStatus(404, "PUT /depots/_block/write", "")
 	client.RequireStatus(400, "PUT /scans/_settings", `{"blocks.write":"yes"}`)
-
-	client = apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	client.RequireStatus(200, "PUT /scans", "")
-	client.RequireStatus(400, "PUT /scans/_block/write", "")
-	client.RequireStatus(201, "PUT /scans/_doc/1", "{}")
 }

@@ -10,9 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/query"
 	"syncset/internal/query/plan"
@@ -23,16 +21,6 @@ const (
 	indexedByNumber = `{"settings":{"number_of_shards":12,"indexed_fields":["number"]},"mappings":` + numberMapping + `}`
 	searchForSeven  = `{"query":{"term":{"number":7}},"size":0}`
 )
-
-func TestIndexedFieldsNeedTheFinalizedUpgrade(t *testing.T) {
-	backend := apitest.NewUnfinalizedBackend()
-	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
-	if response := client.RequireStatus(400, "PUT /scans", indexedByNumber); !strings.Contains(response.Body, "finalize-upgrade") {
-		t.Errorf("the response is %s, expected advice to finalize the upgrade", response.Body)
-	}
-	backend.ApplyChange(clustertest.BuildFinalization())
-	client.RequireStatus(200, "PUT /scans", indexedByNumber)
-}
 
 // interceptIndexedReads answers each read with the count and the partial result that answer gives for its plan.
 func interceptIndexedReads(t *testing.T, backend *apitest.Backend, answer func(*protocol.Request, *plan.Plan) (uint64, *plan.Partial)) {

@@ -6,9 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 )
 
@@ -16,17 +14,6 @@ const (
 	numberMapping  = `{"properties":{"number":{"type":"long"}}}`
 	searchByNumber = `{"query":{"term":{"_routing":"P1"}},"sort":"number"}`
 )
-
-func TestSearchByFieldsNeedsTheFinalizedUpgrade(t *testing.T) {
-	backend := apitest.NewUnfinalizedBackend()
-	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
-	client.RequireStatus(200, "PUT /scans", `{"mappings":`+numberMapping+`}`)
-	if response := client.RequireStatus(400, "POST /scans/_search", searchByNumber); !strings.Contains(response.Body, "finalize-upgrade") {
-		t.Errorf("the response is %s, expected advice to finalize the upgrade", response.Body)
-	}
-	backend.ApplyChange(clustertest.BuildFinalization())
-	client.RequireStatus(200, "POST /scans/_search", searchByNumber)
-}
 
 func TestLaggingNodeFindsAnAcknowledgedMapping(t *testing.T) {
 	client, backend := startServer(t)

@@ -87,16 +87,16 @@ func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
 		requireNoError(t, err)
 		return string(encoded)
 	}
-	valid := encodeIdentity(4)
+	valid := encodeIdentity(5)
 	for name, test := range map[string]struct{ content, expectedError string }{
 		"empty":           {"", "node.json is damaged"},
 		"truncated":       {valid[:len(valid)/2], "node.json is damaged"},
 		"altered node":    {strings.Replace(valid, "1234567", "1234568", 1), "checksum mismatch"},
 		"altered cluster": {strings.Replace(valid, "first", "other", 1), "checksum mismatch"},
 		"no version":      {"{}", "format_version 0, expected 1"},
-		"future version":  {encodeIdentity(6), "format_version 6, expected 1 to 5"},
+		"future version":  {encodeIdentity(7), "format_version 7, expected 1 to 6"},
 		"version 1":       {encodeIdentity(1), "--convert-data"},
-		"version 3":       {encodeIdentity(3), "has format version 3, and is unchanged"},
+		"version 4":       {encodeIdentity(4), "has format version 4, and is unchanged"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir()

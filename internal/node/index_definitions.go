@@ -35,7 +35,7 @@ func (c *definitionCache) resolveState(state *cluster.State) *resolvedState {
 	previous, next := c.latest.Load(), &resolvedState{state: state, indices: map[*protocol.Index]postings.Definitions{}}
 	for _, index := range state.Indices {
 		text := index.Settings.GetOtherSettings()[postings.SettingName]
-		if text == "" || !state.HasVersion(cluster.VersionQueries) {
+		if text == "" {
 			continue
 		} else if previous != nil && previous.indices[index] != nil {
 			next.indices[index] = previous.indices[index]

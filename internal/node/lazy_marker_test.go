@@ -16,7 +16,6 @@ func TestAppendWaitsForTheSyncMarker(t *testing.T) {
 		version, targetCopyCount uint32
 		inSync                   []*protocol.Copy
 	}{
-		"before finalize-upgrade":       {cluster.Version4, 3, []*protocol.Copy{{Id: 1}, {Id: 2}, {Id: 3}}},
 		"moving shard without replicas": {cluster.Version5, 1, []*protocol.Copy{{Id: 1}, {Id: 2}}},
 		"only in-sync copy":             {cluster.Version5, 3, []*protocol.Copy{{Id: 1}}},
 	} {

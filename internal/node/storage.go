@@ -109,7 +109,6 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, Space: &s.space, FindIntactPredecessor: host.FindIntactPredecessor,
 		BeginInstall: host.BeginInstall, EndInstall: s.endInstall, IsUrgent: s.isRebuildUrgent, IsRepair: s.isRebuildRepair,
-		CanResume: func() bool { return s.states.GetState().HasVersion(recovery.VersionResumableTransfers) },
 	})
 	return s, recovered, nil
 }

@@ -75,10 +75,6 @@ func hasOtherCopies(shard *protocol.Shard) bool {
 	return shard.GetTargetCopyCount() > 1 && len(shard.GetInSync()) > 1
 }
 
-func (s *storage) AppendCommitRecord(copyID protocol.CopyID, seqNo uint64) {
-	s.log.AppendCommitRecord(copyID, seqNo)
-}
-
 func (s *storage) SyncLog(batch uint64) {
 	s.syncs = append(s.syncs, pendingSync{batch, s.iterationTime})
 	s.load.hasSyncedLog.Store(true)

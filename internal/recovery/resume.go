@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -13,12 +12,8 @@ import (
 // can be another primary, which continues after the last complete run. The first sender also keeps
 // its tables from being merged until the transfer is over. See journal/rebuilds.md.
 
-const (
-	// VersionResumableTransfers lets a sender use resumableOfferVersion.
-	VersionResumableTransfers = cluster.Version5
-	// holdTimeout ends a hold after a failed attempt. It allows for a reboot of the target.
-	holdTimeout = 10 * time.Minute
-)
+// holdTimeout ends a hold after a failed attempt. It allows for a reboot of the target.
+const holdTimeout = 10 * time.Minute
 
 // tableHolds has one hold for all attempts of a transfer. Each attempt with a hold of its own could prevent all merges.
 type tableHolds struct {

@@ -48,7 +48,7 @@ func startResumeFixture(t *testing.T) *resumeFixture {
 
 // startSender returns a node with the same tables as any other.
 func (f *resumeFixture) startSender() *testNode {
-	n := startNode(f.t, Options{CanResume: func() bool { return true }})
+	n := startNode(f.t, Options{})
 	n.engine.RequestFlush()
 	<-n.flushed
 	for range initialRunCount - 1 {
@@ -187,7 +187,7 @@ func TestTransferResumesAfterTheSenderClosesTheConnection(t *testing.T) {
 	connection, err := f.sender.dialRoute(t.Context(), Route{Node: getNodeID(f.receiver.endpoint)})
 	requireNoError(t, err)
 	peer := newStream(t.Context(), connection, time.Minute)
-	requireNoError(t, peer.writeFrame(frameOffer, offer{target: targetCopy, term: currentTerm, size: copySize, isResumable: true}.encodePayload()))
+	requireNoError(t, peer.writeFrame(frameOffer, offer{target: targetCopy, term: currentTerm, size: copySize}.encodePayload()))
 	_, err = peer.readFrame(frameAccepted)
 	requireNoError(t, err)
 	const sentSize = copySize * 78 / 100 // This is near the end of the fourth table.
@@ -264,14 +264,6 @@ func TestStagedTablesAreDeletedWhenTheRestDoesNotFit(t *testing.T) {
 	if err := <-f.sender.startSending(t.Context(), f.receiver, targetCopy); err == nil {
 		t.Fatal("a transfer to a full disk succeeded")
 	}
-	f.waitUntilNothingIsStaged()
-}
-
-func TestNothingStaysStagedBeforeTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	f := startResumeFixture(t)
-	f.sender.options.CanResume = nil
-	f.interruptTransfer(func() {})
 	f.waitUntilNothingIsStaged()
 }
 

@@ -30,7 +30,7 @@ func (n *testNode) addClosedPartition(t *testing.T) {
 
 // startOutdatedReceiver gives both nodes one closed partition of sourceSize bytes, and the sender a further run of that size.
 func startOutdatedReceiver(t *testing.T) *resumeFixture {
-	f := &resumeFixture{t: t, sender: startNode(t, Options{CanResume: func() bool { return true }})}
+	f := &resumeFixture{t: t, sender: startNode(t, Options{})}
 	f.availableSize.Store(100 * sourceSize)
 	f.receiver = f.startReceiver(vfs.NewCrashableMem())
 	f.sender.addClosedPartition(t)

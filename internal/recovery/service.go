@@ -76,8 +76,6 @@ type Options struct {
 	IsRepair func(target protocol.CopyID) bool
 	// FindIntactPredecessor, if set, returns the local copy whose tables target may use without checking their hashes, or zero.
 	FindIntactPredecessor func(target protocol.CopyID) protocol.CopyID
-	// CanResume, if set, reports whether all nodes have VersionResumableTransfers.
-	CanResume func() bool
 	// Space admits incoming copies.
 	Space *diskspace.Allocator
 }
@@ -147,7 +145,7 @@ func (s *Service) handleService(service transport.Service, serve func(context.Co
 // After an error the target is either empty or complete. An empty one keeps what has arrived for the next call.
 func (s *Service) SendSnapshot(ctx context.Context, route Route, source, target protocol.CopyID, term uint64, onStart func()) error {
 	err := s.runTransfer(ctx, func(ctx context.Context) error {
-		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term, isResumable: s.options.CanResume != nil && s.options.CanResume()}, onStart)
+		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term}, onStart)
 	})
 	if err != nil {
 		return fmt.Errorf("send snapshot of copy %d to copy %d at %s: %w", source, target, s.options.ResolveAddress(route.Node), err)
@@ -221,10 +219,8 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	}
 	go peer.sendHeartbeats()
 	onStart()
-	if request.isResumable {
-		endAttempt := s.holdTables(peer.ctx, source, request)
-		defer func() { endAttempt(err) }()
-	}
+	endAttempt := s.holdTables(peer.ctx, source, request)
+	defer func() { endAttempt(err) }()
 	result := make(chan error, 1)
 	go func() {
 		_, err := peer.readFrame(frameInstalled)
@@ -238,13 +234,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		defer peer.job.Finish()
 		output := bufio.NewWriterSize(peer, maxChunkSize)
 		written <- s.runWatched(peer, cancel, func() error {
-			var err error
-			if request.isResumable {
-				err = s.options.Engine.WriteIncrement(source, inventory, output, peer.recordLocalRead)
-			} else {
-				err = s.options.Engine.WriteSnapshot(source, output)
-			}
-			if err != nil {
+			if err := s.options.Engine.WriteIncrement(source, inventory, output, peer.recordLocalRead); err != nil {
 				return err
 			}
 			return output.Flush()
@@ -301,26 +291,19 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	s.startJob(peer, request, s.incoming)
 	defer peer.job.Finish()
 	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
-	var accepted []byte
-	var inventory engine.Inventory
-	if request.isResumable {
-		var predecessorID protocol.CopyID
-		if s.options.FindIntactPredecessor != nil {
-			predecessorID = s.options.FindIntactPredecessor(request.target)
-		}
-		if err := s.runWatched(peer, reportStall, func() error {
-			return s.options.Engine.StageLocalTables(request.target, predecessorID, peer.recordLocalRead)
-		}); err != nil {
-			return applied, err
-		}
-		inventory = s.options.Engine.GetInventory(request.target)
+	var predecessorID protocol.CopyID
+	if s.options.FindIntactPredecessor != nil {
+		predecessorID = s.options.FindIntactPredecessor(request.target)
 	}
-	stagedSize := inventory.Staged.GetTotal()
-	if request.isResumable {
-		accepted = encodeInventory(inventory)
-		listed, _ := decodeInventory(accepted)
-		inventory.Staged = listed.Staged // The sender omits only the tables that fit into the frame.
+	if err := s.runWatched(peer, reportStall, func() error {
+		return s.options.Engine.StageLocalTables(request.target, predecessorID, peer.recordLocalRead)
+	}); err != nil {
+		return applied, err
 	}
+	inventory := s.options.Engine.GetInventory(request.target)
+	stagedSize, accepted := inventory.Staged.GetTotal(), encodeInventory(inventory)
+	listed, _ := decodeInventory(accepted)
+	inventory.Staged = listed.Staged // The sender omits only the tables that fit into the frame.
 	defer func() {
 		// The space is needed for writes, and the control plane moves only a copy of which little has arrived.
 		if errors.Is(err, diskspace.ErrNoSpace) {
@@ -337,11 +320,7 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 		return applied, err
 	}
 	err = s.runWatched(peer, reportStall, func() (err error) {
-		if request.isResumable {
-			applied, err = s.options.Engine.InstallIncrement(request.target, inventory, peer, peer.recordLocalRead)
-		} else {
-			applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
-		}
+		applied, err = s.options.Engine.InstallIncrement(request.target, inventory, peer, peer.recordLocalRead)
 		return err
 	})
 	return applied, err

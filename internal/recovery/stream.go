@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -29,12 +28,8 @@ const (
 )
 
 const (
-	// An offer of sizedOfferVersion also has the copy's size. So does one of resumableOfferVersion, whose
-	// frameAccepted has the target's inventory.
-	formatVersion         = 1
-	sizedOfferVersion     = 2
-	resumableOfferVersion = 3
-	offerSize             = 17
+	formatVersion = 3
+	offerSize     = 25
 	// maxChunkSize is small, so that a snapshot delays other traffic on the link only briefly.
 	maxChunkSize         = 64 << 10
 	heartbeatsPerTimeout = 5
@@ -45,34 +40,19 @@ type offer struct {
 	target protocol.CopyID
 	term   uint64
 	// size estimates the copy's bytes on disk. It is zero if it is unknown.
-	size        uint64
-	isResumable bool
+	size uint64
 }
 
 func (o offer) encodePayload() []byte {
 	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{formatVersion}, o.target), o.term)
-	switch {
-	case o.isResumable:
-		encoded[0] = resumableOfferVersion
-	case o.size > 0:
-		encoded[0] = sizedOfferVersion
-	default:
-		return encoded
-	}
 	return binary.LittleEndian.AppendUint64(encoded, o.size)
 }
 
-func decodeOffer(encoded []byte) (decoded offer, err error) {
-	if len(encoded) >= offerSize {
-		decoded = offer{target: binary.LittleEndian.Uint64(encoded[1:]), term: binary.LittleEndian.Uint64(encoded[9:])}
+func decodeOffer(encoded []byte) (offer, error) {
+	if len(encoded) != offerSize || encoded[0] != formatVersion {
+		return offer{}, fmt.Errorf("%w: expected a snapshot offer of version %d", protocol.ErrMalformed, formatVersion)
 	}
-	if len(encoded) >= offerSize+8 {
-		decoded.size, decoded.isResumable = binary.LittleEndian.Uint64(encoded[offerSize:]), encoded[0] == resumableOfferVersion
-	}
-	if !bytes.Equal(encoded, decoded.encodePayload()) {
-		return offer{}, fmt.Errorf("%w: expected a snapshot offer of version %d to %d", protocol.ErrMalformed, formatVersion, resumableOfferVersion)
-	}
-	return decoded, nil
+	return offer{target: binary.LittleEndian.Uint64(encoded[1:]), term: binary.LittleEndian.Uint64(encoded[9:]), size: binary.LittleEndian.Uint64(encoded[17:])}, nil
 }
 
 // stream is one side of a transfer. Its Read and Write carry the snapshot in throttled chunks. Both

@@ -177,7 +177,9 @@ func TestRepeatedEntriesKeepALaterCommitRecord(t *testing.T) {
 	log := openFixture(t, newUntrimmedOptions(fileSystem), nil)
 	entries := log.appendEntries(1, 1, 1, 5)
 	nextSeqNo := log.appendFlushedSegments(2, 1, 2)
-	log.AppendCommitRecord(1, 4)
+	log.mutex.Lock()
+	log.bufferCommitRecord(1, 4)
+	log.mutex.Unlock()
 	log.syncLog()
 	requireCommitted := func() {
 		t.Helper()

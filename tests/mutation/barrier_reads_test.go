@@ -11,7 +11,7 @@ func init() {
 		{name: "read several shards without a barrier", patches: []patch{{barrierReadSource, "m.barriers.confirmedID < barrierID", "false"}}},
 		{name: "read several shards after an earlier barrier", patches: []patch{{barrierReadSource, "m.barriers.confirmedID < barrierID", "m.barriers.confirmedID+1 < barrierID"}}},
 		{name: "read a restoring primary among several shards", patches: []patch{{barrierReadSource, " && !p.config.IsRestoring", ""}}},
-		{name: "read several shards before inherited writes commit", patches: []patch{{barrierReadSource, " && !p.awaitsCommit(wholeShardRead)", ""}}},
+		{name: "read several shards before inherited writes commit", patches: []patch{{barrierReadSource, " && !p.touchesInheritedEntries(wholeShardRead)", ""}}},
 	} {
 		m.seedStep = barrierReadSeedStep
 		mutations = append(mutations, m)

@@ -3,7 +3,6 @@ package mutation
 const (
 	agePauseSource        = "cluster/age_pause.go"
 	historyTransferSource = "replication/history_transfer.go"
-	commitRecordSource    = "replication/commit_records_version4.go"
 	copySelectionSource   = "cluster/copy_selection.go"
 	lineageSource         = "replication/lineage.go"
 	copySource            = "replication/copy.go"
@@ -96,7 +95,7 @@ var mutations = []mutation{
 	{name: "end a feed page inside an atomic group", scenario: "feed_returns_only_committed_groups", patches: []patch{
 		{"feed/page.go", "if !entry.ContinuesGroup {", "if true {"},
 	}},
-	{name: "serve the feed before the no-op commits", scenario: "feed_waits_for_noop_between_rounds", patches: []patch{
+	{name: "serve the feed before the no-op commits", scenario: "feed_waits_for_noop", patches: []patch{
 		{readSource, "return !p.isNoopCommitted()", "return false"},
 	}},
 	{name: "continue after a window at the current position", scenario: "feed_window_and_purge", patches: []patch{
@@ -138,7 +137,6 @@ var mutations = []mutation{
 	}},
 	{name: "add a copy before requiring it", patches: []patch{
 		{followerSource, "f.member != nil || f.addition.stage >= stageRequired", "f.member != nil"},
-		{commitRecordSource, "= 0; f.isRequired() &&", "= 0; (f.member != nil || f.addition.stage >= stageRequired) &&"},
 	}},
 	{name: "promote an unverified member alone", patches: []patch{
 		{logCopyStateSource, "witnessCount >= min(2, len(shard.InSync))", "witnessCount > 0"},
@@ -188,17 +186,8 @@ var mutations = []mutation{
 	{name: "acknowledge before the fsync of the primary", patches: []patch{
 		{copySource, "m.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; m.effects.AppendLog("},
 	}},
-	{name: "acknowledge before the commit record of a replica", patches: []patch{
-		{commitRecordSource, "c.commitRecords.syncedSeqNo", "c.commitRecords.loggedSeqNo"},
-	}},
-	{name: "acknowledge before the commit record of the primary", patches: []patch{
-		{commitRecordSource, "checkpoint = min(checkpoint, p.commitRecords.syncedSeqNo)", ""},
-	}},
-	{name: "report a conflict before the commit record of its cause", patches: []patch{
-		{readSource, "p.isReleasable(&waiting.batch)", "waiting.batch.commitSeqNo <= p.applied.SeqNo"},
-	}},
-	{name: "add a copy without a commit record", patches: []patch{
-		{membershipSource, "if f.lacksAcknowledgedRecord() {", "if false {"},
+	{name: "report a conflict before its cause commits", patches: []patch{
+		{readSource, " && p.isReleasable(&waiting.batch)", ""},
 	}},
 	{name: "read without confirmation", patches: []patch{
 		{readSource, "if waiting.round > confirmedRound &&", "if false && waiting.round > confirmedRound &&"},

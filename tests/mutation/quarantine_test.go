@@ -59,9 +59,6 @@ func init() {
 		{name: "evict unproven suffixes", scenario: "quarantine_after_two_old_disks", patches: []patch{
 			{suffixReviewSource, "return h.Class == Routine", "return h.Class != Pending"},
 		}},
-		{name: "skip the second round before finalize-upgrade", patches: []patch{
-			{commitRecordSource, "!p.manager.state.HasVersion(cluster.VersionOneRound)", "!p.manager.state.HasVersion(cluster.Version4)"},
-		}},
 	}...)
 }
 

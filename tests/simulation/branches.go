@@ -167,7 +167,7 @@ func (c *checker) resumeSafetyChecks(p *nodeProcess, stored *storedCopy, entry *
 	for i := range history.committed {
 		c.setCommittedPosition(&history.committed[i], protocol.Position{})
 	}
-	*history = shardHistory{fsyncedCopies: history.fsyncedCopies, hadNoReplica: history.hadNoReplica, loss: history.loss}
+	*history = shardHistory{fsyncedCopies: history.fsyncedCopies, loss: history.loss}
 	history.loss.epoch, history.loss.firstSeqNo = history.loss.epoch+1, entry.SeqNo
 	for n := stored.engine.log; n != nil; n = n.previous {
 		history.committed = append(history.committed, n.entry)
@@ -177,7 +177,6 @@ func (c *checker) resumeSafetyChecks(p *nodeProcess, stored *storedCopy, entry *
 		c.setCommittedPosition(&history.committed[i], history.committed[i].Position)
 		history.replayEntry(&history.committed[i])
 	}
-	history.recordUnverifiedPromotion(entry.Term)
 	if history.loss.hasUndetectedImages {
 		history.loss.survivors = slices.DeleteFunc(history.loss.survivors, func(survivor qualifiedCopyID) bool {
 			return c.hasCommitOutside(survivor, stored.engine.log)

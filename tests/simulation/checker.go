@@ -135,9 +135,6 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 	if shard.ConfigVersion <= previous.GetConfigVersion() || shard.PrimaryTerm < previous.GetPrimaryTerm() {
 		reportViolation("control plane", "shard went from {%v} to {%v}", previous, shard)
 	}
-	if shard.TargetCopyCount == 1 {
-		c.getHistory(shard.Id).hadNoReplica = true
-	}
 	if shard.PrimaryCopyId == 0 {
 		return
 	}
@@ -151,9 +148,6 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 	}
 	if shard.PrimaryTerm > max(1, previous.GetPrimaryTerm()) {
 		c.world.countEvent("promotion")
-		if previous.FindMember(shard.PrimaryCopyId).GetVerifiedIncarnation() != shard.PrimaryIncarnation {
-			c.getHistory(shard.Id).recordUnverifiedPromotion(shard.PrimaryTerm)
-		}
 		c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
 	}
 	if shard.SuccessorCopyId != 0 && previous.SuccessorCopyId == 0 {
@@ -175,7 +169,7 @@ func (c *checker) findProcess(node protocol.NodeID, incarnation uint64) *nodePro
 }
 
 // checkVerifiedMembers verifies that the primary, and every member that could be promoted alone,
-// durably holds all committed entries, and at cluster version 4 a commit record for the acknowledged ones. Those of a snapshot count from the end of its restore.
+// durably holds all committed entries. Those of a snapshot count from the end of its restore.
 func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 	history := c.getHistory(shard.GetId())
 	if len(history.committed) == 0 || history.isSuspended || shard.GetIsRestoring() {
@@ -190,10 +184,6 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 		if stored := p.disk.findCopy(member.Id); stored == nil || !stored.holdsDurably(last) {
 			reportViolation("P1", "copy %d on node %s is a verified member in term %d and lacks committed entry %s",
 				member.Id, p.node.name, shard.PrimaryTerm, last)
-		} else if recordedSeqNo := max(stored.committed, stored.flushed.applied.SeqNo); recordedSeqNo < history.acknowledgedSeqNo &&
-			history.requiresCommitRecords() && !c.state.HasVersion(cluster.VersionOneRound) {
-			reportViolation("P7", "copy %d on node %s is a verified member in term %d with a commit record for seq_no=%d, below acknowledgedSeqNo=%d",
-				member.Id, p.node.name, shard.PrimaryTerm, recordedSeqNo, history.acknowledgedSeqNo)
 		}
 	}
 }
@@ -208,18 +198,6 @@ func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyI
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).isSuspended {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
 			copyID, p.node.name, entries[0].Position, shard.PrimaryTerm)
-	}
-}
-
-// checkCommitRecord verifies that a restart would apply only committed entries.
-func (c *checker) checkCommitRecord(stored *storedCopy, seqNo uint64) {
-	history := c.getHistory(stored.shard)
-	if !c.isCopyChecked(stored) {
-		return
-	}
-	if seqNo > uint64(len(history.committed)) || !stored.holdsDurably(history.committed[seqNo-1].Position) {
-		reportViolation("P7", "copy %d marks seq_no=%d as committed, with %d committed entries and last fsynced=%s",
-			stored.id, seqNo, len(history.committed), stored.getLastDurable())
 	}
 }
 

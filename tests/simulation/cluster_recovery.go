@@ -193,9 +193,6 @@ func (c *checker) checkRecovery(recovered *cluster.State, risks []string) {
 			c.loweredMinimumVersion = recovered.Version
 		}
 		history := c.getHistory(shard.Id)
-		if primary := shard.GetPrimary(); primary != nil && c.mayLackCommitRecord(shard.Id, primary) {
-			history.recordUnverifiedPromotion(shard.PrimaryTerm)
-		}
 		c.checkVerifiedMembers(shard)
 		if primary := findRecoverySource(shard); len(history.committed) > 0 && !history.isSuspended && !shard.IsRestoring {
 			report := w.collection.reports[primary.GetNodeId()]
@@ -207,12 +204,6 @@ func (c *checker) checkRecovery(recovered *cluster.State, risks []string) {
 		}
 	}
 	w.countEvent("cluster recovered" + describeIf(hasRisks, " with data loss"))
-}
-
-// mayLackCommitRecord reports whether a recovered primary was no verified member in the lost state, or may have an old disk.
-func (c *checker) mayLackCommitRecord(shard protocol.ShardID, primary *protocol.Copy) bool {
-	return c.state.GetShard(shard).FindMember(primary.Id).GetVerifiedIncarnation() == 0 ||
-		slices.Contains(c.world.oldNodes, c.world.nodesByID[primary.NodeId])
 }
 
 // checkLostMinimum verifies that a recovery loses a raised min_in_sync_copies only if it was still pending, or had reached no

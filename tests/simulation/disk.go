@@ -76,7 +76,7 @@ func (c *storedCopy) holdsDurably(position protocol.Position) bool {
 	return len(entries) > 0 && entries[0].Position == position
 }
 
-// logRecord is one AppendLog or AppendCommitRecord call that is not fsynced yet.
+// logRecord is one AppendLog call that is not fsynced yet.
 type logRecord struct {
 	copy      *storedCopy
 	entries   []protocol.Entry
@@ -114,9 +114,7 @@ func (d *disk) findCopy(id protocol.CopyID) *storedCopy {
 func (d *disk) syncRecords(count int, checker *checker) {
 	for _, record := range d.unsynced[:count] {
 		stored := record.copy
-		if stored.committed = max(stored.committed, record.committed); len(record.entries) == 0 {
-			continue
-		}
+		stored.committed = max(stored.committed, record.committed)
 		first := record.entries[0].SeqNo
 		if last := stored.getLastDurable().SeqNo; first > last+1 || first <= stored.engine.applied.SeqNo {
 			reportViolation("log", "copy %d appends seq_no=%d with last=%d applied=%s", stored.id, first, last, stored.engine.applied)

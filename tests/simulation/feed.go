@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/feed"
 	"syncset/internal/core/partition"
@@ -100,10 +99,7 @@ func (w *world) wakeConsumers(p *nodeProcess, shard protocol.ShardID) {
 func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int, flags protocol.FeedFlags) *feedRead {
 	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: w.checker.getStartSeqNo(c.shard), startEpoch: w.checker.getEpoch(p, c.shard)}, p
 	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: feed.BuildReadCursor(&c.cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
-	read.FeedFlags |= protocol.FeedReportsProgress | flags
-	if p.state.HasVersion(cluster.VersionTermLineage) {
-		read.FeedFlags |= protocol.FeedComparesTermID
-	}
+	read.FeedFlags |= protocol.FeedReportsProgress | protocol.FeedComparesTermID | flags
 	if read.FeedFlags&protocol.FeedSkipsConfirmation != 0 {
 		started.startSeqNo = 0
 	}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -38,7 +37,7 @@ type fenceHistory struct {
 func (w *world) runFenceChanges() {
 	w.fenceHistory.isEnabled = true
 	state := w.checker.state
-	if index := state.GetOpenIndex(indexName); index != nil && w.findLeader() != nil && state.HasVersion(cluster.VersionFences) {
+	if index := state.GetOpenIndex(indexName); index != nil && w.findLeader() != nil {
 		switch {
 		case index.Settings.BlocksWrites && (!w.isInjectingFaults || w.drawBool(0.3)), w.isInjectingFaults && w.drawBool(0.15):
 			settings := proto.CloneOf(index.Settings)
@@ -64,7 +63,7 @@ func (w *world) isIndexBlocked() bool {
 // applyAliasOrFence may send request through the alias. It reports whether it has started a fence of the shard instead.
 func (w *world) applyAliasOrFence(p *nodeProcess, index *protocol.Index, request *protocol.Request) (isFenceStarted bool) {
 	switch {
-	case !w.fenceHistory.isEnabled || index.Deletion != nil || !p.state.HasVersion(cluster.VersionFences):
+	case !w.fenceHistory.isEnabled || index.Deletion != nil:
 	case w.drawBool(0.25):
 		confirmed := fence{index, p.state.Version, w.checker.getEpoch(p, request.Shard), p.state.GetRecoveryID()}
 		if slices.Contains(p.state.ListServingShards(index), request.Shard) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 )
@@ -28,16 +27,8 @@ type shardHistory struct {
 	timeoutTimes []time.Duration
 	// awaitedPeriodIndex is the latest of checker.retentionPeriods for whose start an ActionAwaitState has completed.
 	awaitedPeriodIndex int
-	// acknowledgedSeqNo is the highest in a write's result, and acknowledgedTerm
-	// the highest term that has released such a result.
-	acknowledgedSeqNo, acknowledgedTerm uint64
-	// unverifiedPromotionTerm is the last term whose primary was not a verified member, and unverifiedPromotionSeqNo the last
-	// committed one at its start. An old disk, or a copy that recover-cluster has made a member, can hold those entries without a commit record.
-	unverifiedPromotionTerm, unverifiedPromotionSeqNo uint64
 	// unprovenTerm is the last term whose primary was chosen without any verified member, so that it may lack acknowledged writes.
 	unprovenTerm uint64
-	// hadNoReplica marks a shard that may have acknowledged writes without commit records.
-	hadNoReplica bool
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
 	// Copies before firstCopyID belong to a restore that was started again.
@@ -57,19 +48,8 @@ type writeRecord struct {
 	committed protocol.Position
 	// outcome is OutcomeUnknown until the client has a definite answer.
 	outcome protocol.Outcome
-	// attemptTerm is the term of the latest attempt that included the write.
-	attemptTerm uint64
 	// isRetried is set once an attempt in doubt has included the write.
 	isRetried bool
-}
-
-func (h *shardHistory) recordUnverifiedPromotion(term uint64) {
-	h.unverifiedPromotionTerm, h.unverifiedPromotionSeqNo = term, uint64(len(h.committed))
-}
-
-// requiresCommitRecords is false from an unverified promotion until a result of that term, or of a later entry.
-func (h *shardHistory) requiresCommitRecords() bool {
-	return h.acknowledgedTerm >= h.unverifiedPromotionTerm || h.acknowledgedSeqNo > h.unverifiedPromotionSeqNo
 }
 
 // hasStateSince reports whether matches holds for a state of the key from seqNo on. A purged
@@ -114,9 +94,6 @@ func (c *checker) recordStart(started *operation) {
 func (c *checker) recordAttempt(attempt *protocol.Attempt) {
 	if len(attempt.Writes) > 0 {
 		c.writesByRequest[attempt.Request] = c.writesByAddress[&attempt.Writes[0]]
-	}
-	for i := range attempt.Writes {
-		c.writesByRequest[attempt.Request][i].attemptTerm = attempt.Term
 	}
 	if attempt.InDoubtSince != 0 {
 		c.world.countEvent("retry in doubt")
@@ -188,11 +165,6 @@ func (c *checker) checkResults(completed *operation) {
 				reportViolation("P3", "operation %d has write %d at seq_no=%d, before an earlier one at %d", completed.number, i, seqNo, previousSeqNo)
 			}
 			previousSeqNo = seqNo
-		}
-		if seqNo := request.WriteResults[i].SeqNo; seqNo != 0 && !history.hadNoReplica && !c.state.HasVersion(cluster.VersionOneRound) &&
-			(seqNo > history.acknowledgedSeqNo || record.attemptTerm > history.acknowledgedTerm) {
-			history.acknowledgedSeqNo, history.acknowledgedTerm = max(history.acknowledgedSeqNo, seqNo), max(history.acknowledgedTerm, record.attemptTerm)
-			c.checkVerifiedMembers(c.state.GetShard(request.Shard))
 		}
 	}
 	history.checkResultOrder(completed)

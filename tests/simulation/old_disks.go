@@ -91,7 +91,7 @@ func (c *checker) recordUnsavedAcceptance(id protocol.ShardID) {
 	primary := shard.InSync[0]
 	record := c.state.Nodes[primary.NodeId]
 	c.getHistory(id).loss.isUnsaved = primary.VerifiedIncarnation > c.world.nodesByID[primary.NodeId].disk.getStamp().GetIncarnation() &&
-		(!c.state.HasVersion(cluster.VersionDiskStamps) || record.OldDisk != nil || record.FirstOutdatedIncarnation != 0)
+		(record.OldDisk != nil || record.FirstOutdatedIncarnation != 0)
 }
 
 // hasUnsavedAcceptance reports whether the shard is still in the term of such an acceptance. If its node stops before it has
@@ -122,9 +122,6 @@ func (w *world) runSeveralOldDisks() {
 	w.waitForExpiry()
 	w.runFor(maxLateDelay)
 	w.runUntil(convergenceTimeout, w.findProblem)
-	if !w.checker.state.HasVersion(cluster.VersionDiskStamps) {
-		return
-	}
 	w.operator.acceptsDataLoss = false
 	nodes := slices.Clone(w.nodes)
 	w.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })

@@ -158,7 +158,7 @@ func (c *checker) checkDiscardedEntries(p *nodeProcess, stored *storedCopy, entr
 func (d *disk) listLoggedEntries(stored *storedCopy, seqNo uint64) []protocol.Entry {
 	entries := slices.Clone(stored.getLogAfter(seqNo))
 	for _, record := range d.unsynced {
-		if record.copy != stored || len(record.entries) == 0 {
+		if record.copy != stored {
 			continue
 		}
 		entries = slices.DeleteFunc(entries, func(entry protocol.Entry) bool { return entry.SeqNo >= record.entries[0].SeqNo })

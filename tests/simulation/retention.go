@@ -22,7 +22,7 @@ type retentionPeriod struct {
 	// pauseStart, unless zero, is when a retention was removed under cluster.VersionKeptAges. The ages then stand
 	// still until pauseEnd, at which the next one was requested, and are not reset.
 	pauseStart, pauseEnd time.Duration
-	// hasWatermark is set if a change of the settings under cluster.VersionExpiryWatermark ended the period.
+	// hasWatermark is set if a change of the settings ended the period.
 	hasWatermark bool
 }
 
@@ -45,7 +45,7 @@ func (c *checker) recordRetention(previous *cluster.State, requestTime time.Dura
 			return
 		}
 		last.endTime, last.pauseEnd, keepsAges = c.world.now, requestTime, last.pauseStart != 0
-		last.hasWatermark = previous.HasVersion(cluster.VersionExpiryWatermark) && previous != c.state
+		last.hasWatermark = previous != c.state
 	}
 	if old.GetUuid() == next.indexUUID && old.GetRetention() > 0 && next.retention == 0 {
 		next.pauseStart = c.world.now

@@ -183,14 +183,6 @@ func (s *scenario) getOperands() (operands []*machine) {
 	return operands
 }
 
-// hasMessageKind also knows commit-request, which is an append that only requests a commit record.
-func hasMessageKind(body any, kind string) bool {
-	if message, isAppend := body.(*protocol.Append); isAppend && kind == "commit-request" {
-		return message.NeedsCommitRecord && len(message.Entries) == 0
-	}
-	return getMessageKind(body) == kind
-}
-
 func getMessageKind(body any) string {
 	switch m := body.(type) {
 	case *protocol.NodeMessage:
@@ -222,7 +214,7 @@ func (s *scenario) holdMessage(m *message) bool {
 		return false
 	}
 	for _, h := range s.holds {
-		if len(h.messages) < h.maxCount && slices.Contains(h.from, m.from) && slices.Contains(h.to, m.to) && hasMessageKind(m.body, h.kind) {
+		if len(h.messages) < h.maxCount && slices.Contains(h.from, m.from) && slices.Contains(h.to, m.to) && getMessageKind(m.body) == h.kind {
 			h.messages = append(h.messages, m)
 			return true
 		}

@@ -21,12 +21,6 @@ func (p *nodeProcess) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, 
 	p.disk.unsynced = append(p.disk.unsynced, logRecord{p.disk.findCopy(copyID), slices.Clone(entries), committed})
 }
 
-func (p *nodeProcess) AppendCommitRecord(copyID protocol.CopyID, seqNo uint64) {
-	stored := p.disk.findCopy(copyID)
-	p.world.checker.checkCommitRecord(stored, seqNo)
-	p.disk.unsynced = append(p.disk.unsynced, logRecord{copy: stored, committed: seqNo})
-}
-
 func (p *nodeProcess) SyncLog(batch uint64) {
 	p.requestedBatch, p.requestedRecordCount = batch, p.disk.syncedCount+len(p.disk.unsynced)
 	if !p.isSyncing {

@@ -26,11 +26,11 @@ type connectionReset struct{}
 func describeBody(body any) string {
 	switch m := body.(type) {
 	case *protocol.Append:
-		return fmt.Sprintf("append copy=%d term=%d version=%d round=%d previous=%s checkpoint=%d needs-record=%t %s",
-			m.Copy, m.Term, m.ConfigVersion, m.Round, m.Previous, m.GlobalCheckpoint, m.NeedsCommitRecord, describeEntries(m.Entries))
+		return fmt.Sprintf("append copy=%d term=%d version=%d round=%d previous=%s checkpoint=%d %s",
+			m.Copy, m.Term, m.ConfigVersion, m.Round, m.Previous, m.GlobalCheckpoint, describeEntries(m.Entries))
 	case *protocol.AppendReply:
-		return fmt.Sprintf("append-reply copy=%d term=%d round=%d incarnation=%d %s checkpoint=%d recorded=%d applied=%s busy=%t",
-			m.Copy, m.Term, m.Round, m.Incarnation, appendStatusNames[m.Status], m.LocalCheckpoint, m.RecordedSeqNo, m.Applied, m.IsBusy)
+		return fmt.Sprintf("append-reply copy=%d term=%d round=%d incarnation=%d %s checkpoint=%d applied=%s busy=%t",
+			m.Copy, m.Term, m.Round, m.Incarnation, appendStatusNames[m.Status], m.LocalCheckpoint, m.Applied, m.IsBusy)
 	case *protocol.LogFetch:
 		return fmt.Sprintf("fetch source=%d target=%d version=%d after=%d is-reply=%t %s", m.Source, m.Target, m.ConfigVersion, m.AfterSeqNo, m.IsReply, describeEntries(m.Entries))
 	case *protocol.Attempt:

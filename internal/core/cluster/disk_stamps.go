@@ -9,9 +9,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// VersionDiskStamps lets the control plane detect a node that returns with an old disk. See journal/old-disk-detection.md.
-const VersionDiskStamps = Version5
-
 // UnknownLogPosition is the log_position in the stamp of a damaged log, which may have lost any part of its end.
 const UnknownLogPosition = math.MaxUint64
 
@@ -41,8 +38,8 @@ func (s *State) BuildControllerSnapshot() *protocol.StateDelta {
 // recordStamps raises the nodes' recorded stamps, and forgets those of deleted nodes. That changes neither the state's
 // version nor any delta, so it costs the nodes nothing.
 func (e *editor) recordStamps(request *protocol.NodeStamps) *protocol.ChangeResult {
-	if !e.HasVersion(VersionDiskStamps) {
-		return refuseInvalid("%s", DescribeMissingVersion(VersionDiskStamps, "recording disk stamps"))
+	if e.isReplayBefore(Version5) {
+		return refuseInvalid("%s", DescribeMissingVersion(Version5, "recording disk stamps"))
 	}
 	stamps := make(map[protocol.NodeID]*protocol.DiskStamp, len(e.Nodes))
 	for id, stamp := range e.stamps {
@@ -64,7 +61,7 @@ func (e *editor) recordStamps(request *protocol.NodeStamps) *protocol.ChangeResu
 // than one that the same directory has reported since. The result names the incarnation that a retry must expect.
 func (s *State) checkRegistrationOrder(request *protocol.Node) *protocol.ChangeResult {
 	previous := s.Nodes[request.Id]
-	if !s.HasVersion(VersionDiskStamps) || request.Stamp == nil || previous == nil || previous.Incarnation == request.ExpectedIncarnation {
+	if s.isReplayBefore(Version5) || request.Stamp == nil || previous == nil || previous.Incarnation == request.ExpectedIncarnation {
 		return nil
 	}
 	refusal := refuseInvalid("node %s has incarnation %d, expected %d", request.Name, previous.Incarnation, request.ExpectedIncarnation)

@@ -13,7 +13,7 @@ import (
 
 func TestChangeOfTheRetentionRevokesNoExpiry(t *testing.T) {
 	random, state := rand.New(rand.NewPCG(1, 1)), clustertest.BuildCluster(3, 3)
-	state.ClusterVersion = cluster.VersionExpiryWatermark
+	state.ClusterVersion = cluster.Version5
 	applyChange := func(change *protocol.Change) int64 {
 		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
 		return state.GetMaxExpiredStamp(state.Indices["scans"])
@@ -38,7 +38,7 @@ func TestChangeOfTheRetentionRevokesNoExpiry(t *testing.T) {
 }
 
 func TestRestoreKeepsTimeMarksOnlyAfterTheFinalization(t *testing.T) {
-	for version, expected := range map[uint32]bool{cluster.Version4: false, cluster.VersionTimeMarks: true} {
+	for version, expected := range map[uint32]bool{cluster.Version4: false, cluster.Version5: true} {
 		state, creation := clustertest.BuildCluster(3, 3), clustertest.BuildIndexCreation("scans", 1, 2)
 		state.ClusterVersion, creation.GetAdmin().GetCreateIndex().Restore = version, &protocol.IndexRestore{}
 		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{creation}})

@@ -2,9 +2,6 @@ package cluster
 
 import "syncset/internal/core/protocol"
 
-// VersionFences is the cluster version that has aliases and write blocks.
-const VersionFences = Version5
-
 // ListServingShards returns the shards of index that may act on a state older than s. Any other one is deleted, or
 // serves its first request in a later state.
 func (s *State) ListServingShards(index *protocol.Index) (ids []protocol.ShardID) {

@@ -8,9 +8,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// VersionLogCopies has members that store only log entries. docs/protocol.md specifies them.
-const VersionLogCopies = Version5
-
 var errLogCopyCandidate = errors.New("a log copy has no documents")
 
 // IsMemberWorking reports whether a member of in_sync, which may be a log copy, is verified, intact, not failed and on a live node.
@@ -52,7 +49,7 @@ func CanPlaceLogCopy(shard *protocol.Shard, node protocol.NodeID) bool {
 // Every member holds the primary's proposal for log_start, because it is committed. Later log copies keep that
 // value, so the members that have become base copies meanwhile can continue from each of them.
 func (e *editor) addLogCopies(shard *protocol.Shard, change *protocol.ShardChange) {
-	if !e.HasVersion(VersionLogCopies) || len(change.LogStart) == 0 || shard.IsRestoring {
+	if e.isReplayBefore(Version5) || len(change.LogStart) == 0 || shard.IsRestoring {
 		return
 	}
 	for _, node := range change.LogCopyNodeIds {

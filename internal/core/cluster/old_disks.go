@@ -44,10 +44,10 @@ func (s *State) hasUnmarkedWitness(shard *protocol.Shard, replies []*protocol.Se
 // judgeDirectory completes node, the new record of a registration, before s has it.
 func (s *State) judgeDirectory(node *protocol.Node) {
 	// A verdict of cluster version 4 continues by its own rule, which can clear it.
-	if !s.HasVersion(VersionDiskStamps) || s.Nodes[node.Id].GetFirstOutdatedIncarnation() != 0 {
+	if s.isReplayBefore(Version5) || s.Nodes[node.Id].GetFirstOutdatedIncarnation() != 0 {
 		node.LastCurrentIncarnation, node.FirstOutdatedIncarnation = s.findOutdatedIncarnations(node)
 	}
-	if s.HasVersion(VersionDiskStamps) {
+	if !s.isReplayBefore(Version5) {
 		node.OldDisk = s.findOldDisk(node)
 		node.Stamp, node.ExpectedIncarnation = nil, 0
 	}

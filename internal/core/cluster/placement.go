@@ -29,14 +29,11 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 		e.dropCopy(shard, id)
 	}
 	e.addRecoveringCopies(shard, placement.AddedNodeIds)
-	if placement.Departure != nil && e.HasVersion(VersionDepartures) {
+	if placement.Departure != nil && !e.isReplayBefore(Version5) {
 		recordDeparture(shard, placement.Departure)
 	}
 	return nil
 }
-
-// VersionDepartures lets a shard record the nodes that its copies have left.
-const VersionDepartures = Version5
 
 // maxDepartureCount bounds the size of a shard in the state.
 const maxDepartureCount = 6

@@ -176,7 +176,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	if logCopy != nil {
 		e.attachLogCopy(shard, logCopy, logStart, protocol.Position{}, alternatives)
 	}
-	if e.HasVersion(VersionDiskStamps) && e.GetRecordedStamp(node.Id).GetIncarnation() < node.Incarnation {
+	if !e.isReplayBefore(Version5) && e.GetRecordedStamp(node.Id).GetIncarnation() < node.Incarnation {
 		e.deferSoleVerification(shard, node.SavedIncarnation)
 	}
 	return nil
@@ -197,7 +197,7 @@ func (e *editor) discardKeptCopies(id protocol.ShardID) *protocol.ChangeResult {
 		return refuseNotFound("shard %d does not exist", id)
 	}
 	shard = e.editShard(shard)
-	if shard.LastKeptCopyId = 0; e.HasVersion(VersionTermLineage) {
+	if shard.LastKeptCopyId = 0; !e.isReplayBefore(Version5) {
 		shard.DiscardCount++
 	}
 	return nil

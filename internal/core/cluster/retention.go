@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// VersionExpiryWatermark is the cluster version that has Index.expiry_watermark_ns and protocol.ActionAwaitState.
-	VersionExpiryWatermark = Version5
-	// VersionTimeMarks is the cluster version that has protocol.TimeMark.
-	VersionTimeMarks = Version5
-
 	// MaxRetentionClockStep is the most that one change advances State.RetentionClock.
 	MaxRetentionClockStep = 2 * time.Minute
 	// RetentionTickCount is the minimum number of ticks of that clock in the retention of any index.
@@ -26,8 +21,8 @@ const (
 	minStamp = -1 << 62
 )
 
-// GetMaxExpiredStamp returns the highest stamp with which documents of index have expired. From VersionExpiryWatermark on,
-// no later state returns a lower one. index may be nil.
+// GetMaxExpiredStamp returns the highest stamp with which documents of index have expired.
+// No later state returns a lower one. index may be nil.
 func (s *State) GetMaxExpiredStamp(index *protocol.Index) int64 {
 	retention, clock, dueCount := index.GetRetention(), s.RetentionClock, 0
 	if IsStandby(index) { // Its source may have raised the retention since then.
@@ -65,13 +60,6 @@ func (s *State) GetMaxPurgedStamp(index *protocol.Index, retention time.Duration
 	return int64(s.RetentionClock - minAge)
 }
 
-// WasDueBeforeExtension reports whether a primary of minTerm or later may have logged the expiry of a partition with
-// this stamp before the retention of index was raised or removed at cluster version 4. index may be nil.
-func WasDueBeforeExtension(index *protocol.Index, shardID protocol.ShardID, minTerm uint64, stamp int64) bool {
-	extension := index.GetRetentionExtension()
-	return extension != nil && stamp <= extension.MaxDueStampNs && minTerm <= extension.PrimaryTerms[shardID-index.FirstShardId]
-}
-
 // recordRetentionExtension precedes the change of the settings and the age pause of index, which must not be published yet.
 func (e *editor) recordRetentionExtension(index *protocol.Index, settings *protocol.IndexSettings) {
 	next := &protocol.Index{Settings: settings}
@@ -80,7 +68,7 @@ func (e *editor) recordRetentionExtension(index *protocol.Index, settings *proto
 		return
 	}
 	maxDueStamp := e.GetMaxExpiredStamp(index)
-	if e.HasVersion(VersionExpiryWatermark) {
+	if !e.isReplayBefore(Version5) {
 		if maxDueStamp >= minStamp { // Otherwise nothing has been due, as during a restore.
 			index.ExpiryWatermarkNs = &maxDueStamp
 		}

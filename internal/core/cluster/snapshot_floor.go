@@ -11,9 +11,6 @@ import (
 // break that, so the position of the latest snapshot is a floor for the shard's promotions. It is committed, and therefore
 // delays no promotion within the fault model.
 
-// VersionSnapshotFloor records Shard.snapshot_term and snapshot_seq_no.
-const VersionSnapshotFloor = Version5
-
 // ErrBelowSnapshotFloor is the result of CheckPromotion for a candidate whose witnesses all lack committed entries.
 var ErrBelowSnapshotFloor = errors.New("an unverified candidate must reach the position of the last snapshot")
 
@@ -25,7 +22,7 @@ func GetSnapshotFloor(shard *protocol.Shard) protocol.Position {
 // BuildSnapshotFloorRequest returns the request that must be committed before a snapshot of the shard at position is
 // uploaded, or nil if none is needed.
 func (s *State) BuildSnapshotFloorRequest(id protocol.ShardID, position protocol.Position) *protocol.AdminRequest {
-	if !s.HasVersion(VersionSnapshotFloor) || GetSnapshotFloor(s.GetShard(id)) == position {
+	if GetSnapshotFloor(s.GetShard(id)) == position {
 		return nil
 	}
 	floor := &protocol.SnapshotFloor{ShardId: id, Term: position.Term, SeqNo: position.SeqNo}
@@ -36,8 +33,8 @@ func (s *State) BuildSnapshotFloorRequest(id protocol.ShardID, position protocol
 func (e *editor) raiseSnapshotFloor(request *protocol.SnapshotFloor) *protocol.ChangeResult {
 	shard, position := e.GetShard(request.GetShardId()), protocol.Position{Term: request.GetTerm(), SeqNo: request.GetSeqNo()}
 	switch {
-	case !e.HasVersion(VersionSnapshotFloor):
-		return refuseInvalid("%s", DescribeMissingVersion(VersionSnapshotFloor, "recording the position of a snapshot"))
+	case e.isReplayBefore(Version5):
+		return refuseInvalid("%s", DescribeMissingVersion(Version5, "recording the position of a snapshot"))
 	case shard == nil:
 		return refuseNotFound("shard %d does not exist", request.GetShardId())
 	case shard.IsRestoring: // It has no entry of its own, and its restore may start again.

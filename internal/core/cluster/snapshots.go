@@ -14,13 +14,10 @@ const (
 	MaxSnapshotTaskCount = 8
 )
 
-// VersionMutableRates accepts the progress of a snapshot whose repository has other rates than at its start.
-const VersionMutableRates = Version5
-
 // changeSnapshots edits a clone of the repository's record, so that a refusal changes nothing.
 func (e *editor) changeSnapshots(change *protocol.SnapshotChange) (refusal *protocol.ChangeResult) {
 	name := change.GetRepository().GetName()
-	if stored := e.Repositories[name]; !stored.HasLocation(change.GetRepository()) || !e.HasVersion(VersionMutableRates) && !stored.HasDefinition(change.GetRepository()) {
+	if stored := e.Repositories[name]; !stored.HasLocation(change.GetRepository()) || e.isReplayBefore(Version5) && !stored.HasDefinition(change.GetRepository()) {
 		return refuseNotFound("repository [%s] was changed or deleted meanwhile", name)
 	}
 	r := proto.CloneOf(e.Repositories[name])

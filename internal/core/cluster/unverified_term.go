@@ -8,10 +8,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// VersionOneRound is the cluster version from which a primary acknowledges at the global checkpoint, and a promotion
-// records Shard.unverified_term.
-const VersionOneRound = Version5
-
 // maxTermRangeCount bounds Shard.earlier_term_ranges.
 const maxTermRangeCount = 4
 
@@ -25,10 +21,10 @@ func (s *State) isPromotionVerified(shard *protocol.Shard, replies []*protocol.S
 }
 
 // recordUnverifiedTerm follows the start of a term whose primary was chosen on the evidence of restarted disks. Before
-// VersionOneRound every copy marks a write as committed before it is acknowledged, so no unmarked entry is in doubt.
+// Version5 every copy marks a write as committed before it is acknowledged, so no unmarked entry is in doubt.
 // previousTerm is the last one that the control plane is known to have issued before.
 func (e *editor) recordUnverifiedTerm(shard *protocol.Shard, previousTerm uint64) {
-	if e.HasVersion(VersionOneRound) {
+	if !e.isReplayBefore(Version5) {
 		ranges := append(shard.EarlierTermRanges, &protocol.TermRange{FirstTerm: shard.UnverifiedTerm, LastTerm: previousTerm})
 		shard.UnverifiedTerm, shard.EarlierTermRanges = shard.PrimaryTerm, ranges[max(0, len(ranges)-maxTermRangeCount):]
 	}
@@ -66,7 +62,7 @@ func findTermBefore(history lineage.Lineage, term uint64) uint64 {
 // describeUnmarkedWrites returns why stored may hold acknowledged writes that it has not marked as committed and that intact[0]
 // lacks, or "".
 func (s *State) describeUnmarkedWrites(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) string {
-	if !s.HasVersion(VersionOneRound) || len(intact) == 0 || stored.LastTerm < shard.HistoryId {
+	if len(intact) == 0 || stored.LastTerm < shard.HistoryId {
 		return ""
 	}
 	primary, lastSeqNo := intact[0], stored.UnmarkedWriteSeqNo

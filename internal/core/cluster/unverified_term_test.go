@@ -61,16 +61,14 @@ func TestPromotionOfABaseCopyIsVerifiedOnlyByAVerifiedReply(t *testing.T) {
 func TestRecoveryReportsUnmarkedWritesUnlessOnlyVerifiedMembersHaveLedSince(t *testing.T) {
 	for name, test := range map[string]struct {
 		savedTerm, unverifiedTerm uint64
-		version                   uint32
 		isReported                bool
 	}{
-		"verified promotion":   {2, 0, cluster.VersionOneRound, false},
-		"unverified promotion": {2, 2, cluster.VersionOneRound, true},
-		"unsaved promotion":    {1, 0, cluster.VersionOneRound, true},
-		"second round":         {1, 0, cluster.Version4, false},
+		"verified promotion":   {2, 0, false},
+		"unverified promotion": {2, 2, true},
+		"unsaved promotion":    {1, 0, true},
 	} {
 		base := *newFixture(t, 2).state
-		base.ClusterVersion, base.GetShard(1).PrimaryTerm, base.GetShard(1).UnverifiedTerm = test.version, test.savedTerm, test.unverifiedTerm
+		base.GetShard(1).PrimaryTerm, base.GetShard(1).UnverifiedTerm = test.savedTerm, test.unverifiedTerm
 		reports := buildReports(&base)
 		for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
 			report := reports[nodeID].Copies[0]

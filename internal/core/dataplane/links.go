@@ -83,7 +83,7 @@ func (e *effects) SendAppend(to protocol.NodeID, message *protocol.Append) {
 }
 
 func isReplyExpected(message *protocol.Append) bool {
-	return message.NeedsReply || message.NeedsCommitRecord || len(message.Entries) > 0
+	return message.NeedsReply || len(message.Entries) > 0
 }
 
 func sumSourceSizes(entries []protocol.Entry) (totalSize int) {

@@ -108,7 +108,6 @@ func (n *stripedNode) CompleteRequest(*Request)                                 
 func (*stripedNode) AppendLog(protocol.ShardID, protocol.CopyID, []protocol.Entry, uint64) {}
 func (*stripedNode) CreateCopy(protocol.ShardID, protocol.CopyID)                          {}
 func (*stripedNode) Apply(protocol.CopyID, []protocol.Entry)                               {}
-func (*stripedNode) AppendCommitRecord(protocol.CopyID, uint64)                            {}
 func (*stripedNode) GenerateTermID() protocol.TermID                                       { return protocol.TermID{1} }
 func (*stripedNode) GetTimeline(protocol.CopyID) timeline.Timeline                         { return timeline.Timeline{} }
 func (*stripedNode) GetSummary(protocol.CopyID) partition.Summary                          { return partition.Summary{} }

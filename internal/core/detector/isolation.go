@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
 )
@@ -91,10 +90,10 @@ func (e *isolationEvidence) recordSilenceReport(now time.Duration, node protocol
 }
 
 // wasPeerSilent reports whether observer has had no path to peer at startTime or since. A removal request or an
-// unanswered attempt alone does not show that, since a slow disk causes both. Nodes report silence from version 5 on.
+// unanswered attempt alone does not show that, since a slow disk causes both.
 func (d *Detector) wasPeerSilent(observer, peer *NodeMonitor, startTime time.Duration) bool {
 	reportTime, exists := observer.isolation.silenceReportTimes[peer.Record.Id]
-	return exists && reportTime >= startTime-2*linkmonitor.SilenceReportInterval || !d.state.HasVersion(cluster.Version5)
+	return exists && reportTime >= startTime-2*linkmonitor.SilenceReportInterval
 }
 
 // recordBlockedRecovery takes observer's report of an unresponsive node as evidence of that node's isolation, if

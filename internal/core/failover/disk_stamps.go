@@ -24,7 +24,7 @@ type stampTracker struct {
 
 func (q *proposalQueue) queueStamp(node protocol.NodeID, stamp *protocol.DiskStamp) {
 	t := &q.stamps
-	if q.state.HasVersion(cluster.VersionDiskStamps) && cluster.CompareStamps(stamp, t.pending[node]) > 0 &&
+	if cluster.CompareStamps(stamp, t.pending[node]) > 0 &&
 		cluster.CompareStamps(stamp, t.committed[node]) > 0 && cluster.CompareStamps(stamp, q.state.GetRecordedStamp(node)) > 0 {
 		if t.pending == nil {
 			t.pending, t.committed = map[protocol.NodeID]*protocol.DiskStamp{}, map[protocol.NodeID]*protocol.DiskStamp{}

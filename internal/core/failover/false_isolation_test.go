@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -47,26 +46,7 @@ func TestReplicasThatAnswerPingsDoNotMakeTheirPrimaryIsolated(t *testing.T) {
 	}
 }
 
-// newUnfinalizedHarness is newHarness with three racks at cluster.PreviousVersion.
-func newUnfinalizedHarness(t *testing.T, nodeCount int, shardCount uint32) *harness {
-	h := newHarness(t, defaultOptions, nodeCount, 3, 1)
-	h.state = clustertest.BuildUnfinalizedCluster(nodeCount, 3)
-	h.electLeader()
-	h.connectNodes(h.nodeList...)
-	h.submitChange(clustertest.BuildIndexCreation("scans", shardCount, 2))
-	h.runFor(2 * time.Second)
-	return h
-}
-
-func TestRemovalRequestsAloneRevealIsolationBeforeFinalization(t *testing.T) {
-	h := newUnfinalizedHarness(t, 3, 1)
-	members := h.listMemberNodes()
-	h.requestRemovalWithoutSilence(members[1:]...)
-	h.runUntil(200*time.Millisecond, "a replica leads", func() bool { return h.getPrimaryNode() != members[0] })
-}
-
-// Beside a lost rack the node stays up, and its peers exceed the primary limit without it. No log copy replaces it:
-// three nodes have no room for one, and an unfinalized cluster has none.
+// Beside a lost rack the node stays up, and its peers exceed the primary limit without it.
 func TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls(t *testing.T) {
 	for _, test := range []struct {
 		h           *harness
@@ -74,7 +54,7 @@ func TestRepeatedlyStalledNodeDoesNotRegainPrimariesBetweenStalls(t *testing.T) 
 		isSlow      bool
 	}{
 		{newHarness(t, defaultOptions, 3, 3, 30), 2 * time.Second, false},
-		{newUnfinalizedHarness(t, 9, 90), 600 * time.Millisecond, true},
+		{newHarness(t, defaultOptions, 9, 3, 90), 600 * time.Millisecond, true},
 	} {
 		h, stalled, returnCount := test.h, test.h.listRack("rack0")[0], 0
 		setSilent(true, h.listRack("rack2")...)

@@ -3,7 +3,6 @@ package placement
 import (
 	"slices"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -13,11 +12,7 @@ import (
 // A departure ends once its node's capacity has grown by 1/capacityGrowthDivisor, or the shard's size has changed by sizeChangeFactor.
 const capacityGrowthDivisor, sizeChangeFactor = 10, 2
 
-// buildDeparture returns nil before the cluster's version allows it.
 func (p *Planner) buildDeparture(entry *shardEntry, source *nodeEntry) *protocol.Departure {
-	if !p.state.HasVersion(cluster.VersionDepartures) {
-		return nil
-	}
 	return &protocol.Departure{
 		NodeId: source.record.Id, NodeCapacity: source.capacity, CopySize: entry.size, NodeCount: uint32(len(p.nodeList)), ShardCount: uint32(len(p.shards)),
 	}

@@ -12,7 +12,7 @@ import (
 // members the shard lacks without that copy. They share no more racks with the other working members, and are slow only if allowsSlowNode.
 func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol.NodeID, allowsSlowNode bool) (nodes []*nodeEntry, missingCount int) {
 	var workingNodes []*nodeEntry
-	isPossible := p.state.HasVersion(cluster.VersionLogCopies) && !shard.IsRestoring
+	isPossible := !shard.IsRestoring
 	for _, member := range shard.InSync {
 		isPossible = isPossible && !member.IsDamaged
 		if node := p.nodes[member.NodeId]; member.NodeId != replacedID && node.condition.IsUp && (!member.IsFailed || member.IsPendingLogCopy()) {

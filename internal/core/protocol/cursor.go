@@ -48,7 +48,7 @@ const (
 	FeedSkipsConfirmation
 	// FeedIsMemoryOnly returns no changes instead of reading the disk.
 	FeedIsMemoryOnly
-	// FeedComparesTermID adds the fingerprints to the cursor and to the progress. It needs cluster.VersionTermLineage.
+	// FeedComparesTermID adds the fingerprints to the cursor and to the progress.
 	FeedComparesTermID
 	feedFlagLimit
 )

@@ -17,9 +17,7 @@ type Append struct {
 	GlobalCheckpoint uint64
 	// NeedsReply requests a reply that does not wait for an fsync.
 	NeedsReply bool
-	// NeedsCommitRecord asks the copy to fsync GlobalCheckpoint, and then to reply.
-	NeedsCommitRecord bool
-	Entries           []Entry
+	Entries    []Entry
 	// History answers AppendReply.MissingHistorySeqNo. It is nil in most messages.
 	History *RequestHistory
 }
@@ -66,8 +64,6 @@ type AppendReply struct {
 	IsEmpty bool
 	// MissingHistorySeqNo, unless zero, asks for the request history through that entry.
 	MissingHistorySeqNo uint64
-	// RecordedSeqNo is the highest seq_no that the copy has durably marked as committed for Append.NeedsCommitRecord, or zero.
-	RecordedSeqNo uint64
 }
 
 // Attempt is one transmission of a forwarded request to a primary.

@@ -2,7 +2,7 @@ package protocol
 
 // QueryPlan makes a ReadSearch evaluate a compiled query, which replaces the read's IDs, bounds and order. Without a
 // Routing it uses secondary indexes, and the plan can list more shards.
-// Only package query interprets it. It needs cluster.VersionQueries.
+// Only package query interprets it.
 type QueryPlan struct {
 	Encoded []byte
 }

@@ -1,6 +1,6 @@
 package protocol
 
-// TimeMark is the part of an entry that extends its shard's timeline. It needs cluster version 5.
+// TimeMark is the part of an entry that extends its shard's timeline.
 type TimeMark struct {
 	// WallTimeMs is the control-plane leader's Unix time when the entry was numbered. An entry with a key starts a
 	// new mark at that time, and any other entry ignores it.

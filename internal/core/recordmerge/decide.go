@@ -6,15 +6,11 @@
 package recordmerge
 
 import (
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/document"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
-
-// VersionOrigins is the cluster version from which writes, entries and records can have an origin.
-const VersionOrigins = cluster.Version5
 
 // Decision is the result of Decide.
 type Decision uint8

@@ -38,7 +38,7 @@ func (m *CopyManager) ListReadableCopies(barrierID uint64, shardIDs []protocol.S
 	readable = make([]ReadableCopy, 0, len(shardIDs))
 	for _, shardID := range shardIDs {
 		p := m.findPrimary(shardID)
-		if p != nil && !p.isSealed() && !p.config.IsRestoring && !p.awaitsCommit(wholeShardRead) {
+		if p != nil && !p.isSealed() && !p.config.IsRestoring && !p.touchesInheritedEntries(wholeShardRead) {
 			readable = append(readable, ReadableCopy{Shard: shardID, Copy: p.id})
 		}
 	}

@@ -31,8 +31,7 @@ type shardCopy struct {
 	applied   protocol.Position
 	history   requestHistory
 
-	commitRecords commitRecords
-	quarantine    quarantineState
+	quarantine quarantineState
 	// finalCheckpoint is that of the last term in which this copy was the primary, or zero if it is not known.
 	finalCheckpoint protocol.Position
 
@@ -49,8 +48,6 @@ type shardCopy struct {
 	// startedMemberCount is that of the last state that did not list the copy.
 	startedMemberCount int
 	verdict            lineageVerdict
-	// inheritedTerm is the latest term whose primary was a verified member under one that had this copy's committed writes.
-	inheritedTerm uint64
 	// hasAnsweredPrimary is set if the last Append that was compared with the log found no divergence. replacementID is the
 	// copy that has then replaced this one on its node, or zero. Neither is persisted.
 	hasAnsweredPrimary bool
@@ -67,7 +64,6 @@ type shardCopy struct {
 func (c *shardCopy) resetTo(applied protocol.Position) {
 	c.log = tail{base: applied}
 	c.applied, c.committed, c.persisted = applied, applied.SeqNo, applied.SeqNo
-	c.commitRecords = commitRecords{applied.SeqNo, applied.SeqNo}
 	if c.partialLog == nil {
 		c.history = newRequestHistory(applied.SeqNo, c.replica.configVersion)
 	}

@@ -36,8 +36,6 @@ type Effects interface {
 type Storage interface {
 	// AppendLog replaces the copy's log from entries[0].SeqNo on. All entries up to committed are final.
 	AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64)
-	// AppendCommitRecord marks the copy's entries through seqNo, which are durable, as final.
-	AppendCommitRecord(copyID protocol.CopyID, seqNo uint64)
 	// SyncLog makes all earlier appends durable, then leads to HandleLogSynced.
 	SyncLog(batch uint64)
 

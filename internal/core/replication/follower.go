@@ -33,7 +33,6 @@ type follower struct {
 	localCheckpoint uint64
 	confirmedRound  uint64
 	isBusy, isEmpty bool
-	followerRecords
 	// missingHistorySeqNo is that of the latest accepting reply. nextHistoryTime delays a repetition of the answer.
 	missingHistorySeqNo uint64
 	nextHistoryTime     time.Duration
@@ -96,7 +95,7 @@ func (f *follower) isStreaming() bool {
 // below localCheckpoint, and only a reply frees their part of the window. Likewise only a reply ends a failure.
 func (f *follower) isOutstanding() bool {
 	return f.mode != modeStreaming || f.hasFailed || f.localCheckpoint < f.primary.log.getLast().SeqNo ||
-		f.confirmedRound < f.requestedRound || len(f.inFlight) > 0 || f.hasPendingRecord()
+		f.confirmedRound < f.requestedRound || len(f.inFlight) > 0
 }
 
 func (f *follower) needsTimer() bool {
@@ -106,7 +105,7 @@ func (f *follower) needsTimer() bool {
 
 // lacksFsync reports whether the follower's log is behind the primary's own. Otherwise it is not at fault for missing fsyncs.
 func (f *follower) lacksFsync() bool {
-	return f.localCheckpoint < f.primary.persisted || f.lacksRecordFsync()
+	return f.localCheckpoint < f.primary.persisted
 }
 
 // hasStalledFor reports whether a follower has made no progress for timeout.
@@ -134,7 +133,7 @@ func (f *follower) startProbing() {
 // resetProgress forgets what an earlier incarnation reported.
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
-	f.followerRecords, f.hasTriedLogStart = followerRecords{}, false
+	f.hasTriedLogStart = false
 	f.progressTime = f.primary.manager.now
 	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()
@@ -202,7 +201,7 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 
 func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	f.confirmedRound, f.missingHistorySeqNo = max(f.confirmedRound, reply.Round), reply.MissingHistorySeqNo
-	hasAdvanced := f.updateRecordedSeqNo(reply) || reply.LocalCheckpoint > f.localCheckpoint
+	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint
 	f.localCheckpoint = max(f.localCheckpoint, reply.LocalCheckpoint)
 	f.assertCheckpointInLog()
 	if f.member == nil {

@@ -3,7 +3,6 @@ package replication
 import (
 	"slices"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
@@ -38,16 +37,10 @@ func (c *shardCopy) getCommittedWriteSeqNo() uint64 {
 	return c.applied.SeqNo
 }
 
-// acceptsLineage reports whether the node's process can decode the messages that carry a lineage. It does not wait for
-// finalize-upgrade, because the messages change nothing that is stored. A process that was rolled back drops such a frame.
-func (m *CopyManager) acceptsLineage(node protocol.NodeID) bool {
-	return m.state.Nodes[node].GetMaxClusterVersion() >= cluster.VersionTermLineage
-}
-
 // getPreviousTerm returns Append.PreviousTerm. Once the follower has the term's no-op, its log has no entry of another primary
 // after that, so positions suffice.
 func (f *follower) getPreviousTerm() protocol.LineageElement {
-	if p := f.primary; f.localCheckpoint < p.noopSeqNo && p.manager.acceptsLineage(f.node) {
+	if p := f.primary; f.localCheckpoint < p.noopSeqNo {
 		return p.getLineage().FindTerm(f.sent.SeqNo)
 	}
 	return protocol.LineageElement{}

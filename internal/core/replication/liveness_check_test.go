@@ -51,6 +51,11 @@ func TestReturningNodeDropsUnlistedCopyOnlyIfMembersAreAlive(t *testing.T) {
 		f.ApplyState(buildMemberState(1, true), 3, nil, true)
 		f.ApplyState(buildMemberState(2, isAlive), 3, nil, false)
 		f.finishLivenessCheck()
+		for _, reply := range f.lineageChecks {
+			reply.IsReply = true
+			f.HandleLineageCheck(2, reply)
+		}
+		f.finishLivenessCheck()
 		if isDropped := f.copies[1] == nil; isDropped != isAlive {
 			t.Errorf("isDropped=%t although the only member has isAlive=%t", isDropped, isAlive)
 		}

@@ -33,7 +33,7 @@ func (p *primary) planLogStart() []byte {
 	m := p.manager
 	hasBusyLogCopy := slices.ContainsFunc(p.followers, (*follower).isBusyLogCopy) // The leader replaces it if its disk is full.
 	needsSubstitute := p.needsSubstitute() || p.needsRelocation()
-	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !needsSubstitute || !m.state.HasVersion(cluster.VersionLogCopies) || p.config.IsRestoring || p.committed == 0 {
+	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !needsSubstitute || p.config.IsRestoring || p.committed == 0 {
 		return nil
 	}
 	if !p.config.UsesLogCopies() && !needsSubstitute && m.now >= p.refusalEndTime && len(p.queuedWrites)+len(p.uncommitted)+len(p.inheritedReads) == 0 {

@@ -192,9 +192,6 @@ func (f *follower) advanceAddition() {
 		m.RequestBarrier()
 		return
 	}
-	if f.lacksAcknowledgedRecord() {
-		return
-	}
 	a.stage, a.incarnation = stageRequested, f.incarnation
 }
 

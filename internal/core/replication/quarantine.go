@@ -3,7 +3,6 @@ package replication
 import (
 	"slices"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/suffix"
@@ -88,8 +87,7 @@ func (job *QuarantineJob) finishJob() {
 func (c *shardCopy) truncateSavedSuffix(seqNo, nextTerm uint64) (isTruncated bool) {
 	class := suffix.Pending
 	// Two logs of one term conflict only if a control plane has lost changes, and has issued that term again.
-	hasNextTerm := slices.ContainsFunc(c.log.getEntriesAfter(seqNo), func(entry protocol.Entry) bool { return entry.Term == nextTerm })
-	if hasNextTerm && c.manager.state.HasVersion(cluster.VersionOneRound) {
+	if slices.ContainsFunc(c.log.getEntriesAfter(seqNo), func(entry protocol.Entry) bool { return entry.Term == nextTerm }) {
 		class = suffix.Unproven
 	}
 	if !c.saveSuffix(seqNo, class) {
@@ -125,7 +123,7 @@ func (c *shardCopy) getUnmarkedWriteSeqNo() uint64 {
 func (c *shardCopy) needsSuffixCheck() bool {
 	unmarked := c.listUnmarkedEntries()
 	return len(unmarked) > 0 && suffix.MayHoldLostWrites(c.config, unmarked[0].Term) && !c.isLossAccepted() &&
-		c.quarantine.checkedScope != c.getSuffixScope() && c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId())
+		c.quarantine.checkedScope != c.getSuffixScope() && c.config.GetPrimary() != nil
 }
 
 // acceptSuffixCheck ignores a reply about any other entry than the copy's last unmarked write.

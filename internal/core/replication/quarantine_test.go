@@ -85,7 +85,7 @@ func TestReplicaIsNotReadyUntilItHasSavedTheWriteOfATermThatWasIssuedTwice(t *te
 	c.log.appendEntries([]protocol.Entry{lost, {Position: protocol.Position{Term: 2, SeqNo: 2}, Operation: protocol.OperationCreate, Key: protocol.NewKey("", "id")}})
 	f.summary = partition.Summary{}
 	f.ApplyState(buildStateOfThreeNodes(2, func(d *protocol.StateDelta) {
-		d.ClusterVersion, d.Shards[0].Recovering = cluster.VersionOneRound, []*protocol.Copy{{Id: 1, NodeId: 1}}
+		d.ClusterVersion, d.Shards[0].Recovering = cluster.Version5, []*protocol.Copy{{Id: 1, NodeId: 1}}
 	}), 1, nil, true)
 	noop := protocol.NewNoop(protocol.TermID{8})
 	noop.Position = lost.Position
@@ -102,4 +102,16 @@ func TestReplicaIsNotReadyUntilItHasSavedTheWriteOfATermThatWasIssuedTwice(t *te
 	if status := c.acceptAppend(2, message); status != protocol.AppendAccepted || c.log.getLast().SeqNo != 1 {
 		t.Errorf("status=%d and last=%s after the job, expected a truncation", status, c.log.getLast())
 	}
+}
+
+// newFixtureWithCommittedWrite returns a primary whose member, copy 3, has fsynced a write at seq_no 2.
+func newFixtureWithCommittedWrite() *hostFixture {
+	f := newHostFixture()
+	f.ApplyState(buildStateOfThreeNodes(1, func(*protocol.StateDelta) {}), 1, nil, true)
+	f.deliverAttempt(1, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
+	f.completeJob()
+	f.completeSync()
+	f.HandleAppendReply(&protocol.AppendReply{Shard: 1, Copy: 3, Term: 1, Round: f.appends[len(f.appends)-1].Round, Incarnation: 3, LocalCheckpoint: 2})
+	f.Flush()
+	return f
 }

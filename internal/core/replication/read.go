@@ -39,7 +39,7 @@ func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 }
 
 func (p *primary) releaseConfirmations() {
-	if len(p.inheritedReads) > 0 && p.isNoopCommitted() && !p.hasOutdatedExpiry() && !p.isHeldForExpiry() {
+	if len(p.inheritedReads) > 0 && p.isNoopCommitted() {
 		for i := range p.inheritedReads {
 			p.serveRead(&p.inheritedReads[i])
 		}
@@ -65,7 +65,7 @@ func (p *primary) releaseConfirmations() {
 			p.acknowledgeBatch(&waiting.batch)
 		case waiting.read == nil:
 			p.uncommitted = append(p.uncommitted, waiting.batch)
-		case p.awaitsCommit(waiting.read):
+		case p.touchesInheritedEntries(waiting.read):
 			p.inheritedReads = append(p.inheritedReads, *waiting)
 		default:
 			p.serveRead(waiting)
@@ -75,11 +75,6 @@ func (p *primary) releaseConfirmations() {
 	if len(p.unconfirmed) > 0 && slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasFailed }) {
 		p.manager.RequestBarrier()
 	}
-}
-
-// awaitsCommit reports whether a confirmed read must wait for entries or an expiry that are not applied yet.
-func (p *primary) awaitsCommit(read *protocol.Read) bool {
-	return p.touchesInheritedEntries(read) || p.hasOutdatedExpiry() || p.isHeldForExpiry()
 }
 
 // touchesInheritedEntries reports whether an uncommitted entry of an earlier term, which may have been

@@ -16,7 +16,6 @@ type replica struct {
 	// reported is the last local checkpoint sent.
 	reported   uint64
 	needsReply bool
-	replicaRecords
 	// configVersion is the highest seen in an Append of any term.
 	configVersion uint64
 	hasDiverged   bool
@@ -74,7 +73,6 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	r.matched = max(r.matched, message.Previous.SeqNo+uint64(len(message.Entries)))
 	r.needsReply = r.needsReply || message.NeedsReply || (len(entries) == 0 && len(message.Entries) > 0)
 	c.committed = max(c.committed, min(message.GlobalCheckpoint, r.matched))
-	r.acceptRecordRequest(message)
 	c.markDirty()
 	return protocol.AppendAccepted
 }
@@ -136,15 +134,14 @@ func (c *shardCopy) flushReplica() {
 	c.log.trimThrough(c.applied.SeqNo)
 	c.sendFetchRequest()
 	m, r := c.manager, &c.replica
-	localCheckpoint, hasNewRecord := min(r.matched, c.persisted), c.advanceReplicaRecords()
-	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported && !hasNewRecord) {
+	localCheckpoint := min(r.matched, c.persisted)
+	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported) {
 		return
 	}
 	r.needsReply, r.reported = false, localCheckpoint
 	m.outgoingAppendReply = protocol.AppendReply{
 		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: m.incarnation,
 		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: m.isBusy, MissingHistorySeqNo: c.history.missingSeqNo,
-		RecordedSeqNo: r.reportedRecordSeqNo,
 	}
 	m.effects.SendAppendReply(r.primaryNode, &m.outgoingAppendReply)
 }

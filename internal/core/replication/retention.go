@@ -35,7 +35,6 @@ type retentionState struct {
 	hasInheritedExpiry bool
 	// stampBarrierID is the barrier for the partitions through stampSeqNo, or zero.
 	stampBarrierID, stampSeqNo uint64
-	unfinalized                unfinalizedExpiry
 }
 
 func (p *primary) loadRetentionState() {
@@ -47,7 +46,6 @@ func (p *primary) loadRetentionState() {
 		r.logged.ApplyEntry(&entry)
 		r.hasInheritedExpiry = r.hasInheritedExpiry || entry.Operation == protocol.OperationExpirePartitions
 	}
-	r.unfinalized.inheritedDueSeqNo = p.findInheritedDueSeqNo()
 }
 
 // applyRetentionState follows each new cluster state.
@@ -63,9 +61,6 @@ func (p *primary) applyRetentionState(hasTicked bool) {
 		p.markDirty()
 	}
 	if hasTicked && !p.isSealed() {
-		if !state.HasVersion(cluster.VersionExpiryWatermark) {
-			p.startUnfinalizedExpiry()
-		}
 		p.closeDuePartition(r.index.GetRetention() / partitionCount)
 	}
 }
@@ -77,9 +72,6 @@ func (p *primary) expireDueDocuments() {
 		return
 	}
 	r.needsExpiryCheck = false
-	if !state.HasVersion(cluster.VersionExpiryWatermark) {
-		return
-	}
 	maxStamp := state.GetMaxExpiredStamp(r.index)
 	seqNo := max(r.logged.FindExpiredClose(maxStamp), r.logged.FindExpiredMark(cluster.GetExpiryWatermark(r.index)))
 	// A partition of the usual span expires whole, which deletes its files without a merge.

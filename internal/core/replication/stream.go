@@ -17,7 +17,6 @@ func (f *follower) sendAppends() {
 			f.probeTime = m.now + m.options.RetryInterval
 		}
 	}
-	isRecordDue := f.updateRecordRequest()
 	if f.isReachable() && f.mode <= modeProbing {
 		needsConfirmation := p.needsRound && f.isRequired()
 		if needsConfirmation {
@@ -32,7 +31,7 @@ func (f *follower) sendAppends() {
 		case hasSent || f.mode == modeProbing:
 		case needsConfirmation:
 			f.sendAppend(nil, true)
-		case isRecordDue || f.isCheckpointDue():
+		case f.isCheckpointDue():
 			f.sendAppend(nil, false)
 		}
 	}
@@ -80,7 +79,7 @@ func (f *follower) buildAppend(entries []protocol.Entry, needsReply bool) *proto
 	p.manager.outgoingAppend = protocol.Append{
 		Shard: p.shardID, Copy: f.id, Term: p.term, ConfigVersion: p.configVersion, Round: p.round,
 		Previous: f.sent, PreviousTerm: f.getPreviousTerm(), GlobalCheckpoint: p.committed,
-		NeedsReply: needsReply, NeedsCommitRecord: f.hasPendingRecord(), Entries: entries,
+		NeedsReply: needsReply, Entries: entries,
 	}
 	return &p.manager.outgoingAppend
 }

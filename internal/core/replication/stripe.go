@@ -47,8 +47,6 @@ type unsyncedWrite struct {
 	seqNo uint64
 	// startTime is when the entries were logged.
 	startTime time.Duration
-	// isCommitRecord means that the write has no entries, and marks those through seqNo as committed.
-	isCommitRecord bool
 }
 
 // GetStripe returns the stripe that uses stripeEffects[index] of NewCopyManager.
@@ -131,10 +129,6 @@ func (m *StripeManager) markSyncedWrites() {
 	for ; count < len(m.unsyncedWrites) && m.unsyncedWrites[count].batch <= m.syncedBatch; count++ {
 		write := m.unsyncedWrites[count]
 		write.copy.markDirty()
-		if write.isCommitRecord {
-			write.copy.commitRecords.syncedSeqNo = write.seqNo
-			continue
-		}
 		write.copy.persisted = max(write.copy.persisted, write.seqNo)
 		m.effects.ObserveLatency(m.nodeID, m.now-write.startTime)
 	}

@@ -53,7 +53,7 @@ func (p *primary) attachTimeMark(entry *protocol.Entry) {
 	if entry.Operation.HasKey() {
 		marks := &p.retention.logged.Timeline
 		elapsed := time.Duration(m.leaderTimeMs-marks.GetLastMark().LastTimeMs) * time.Millisecond
-		if !marks.IsZero() && elapsed.Abs() < m.getMarkInterval() || !m.state.HasVersion(cluster.VersionTimeMarks) {
+		if !marks.IsZero() && elapsed.Abs() < m.getMarkInterval() {
 			return
 		}
 	} else if len(queue.stamps) == 0 {

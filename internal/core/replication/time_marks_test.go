@@ -28,7 +28,7 @@ func (f *markFixture) applyIndex(retention time.Duration, watermark *int64) {
 
 func (f *markFixture) applyClock(clock time.Duration) {
 	state := buildState(f.state.Version + 1)
-	state.ClusterVersion, state.RetentionClock, state.Indices = cluster.VersionTimeMarks, clock, map[string]*protocol.Index{"scans": f.index}
+	state.ClusterVersion, state.RetentionClock, state.Indices = cluster.Version5, clock, map[string]*protocol.Index{"scans": f.index}
 	f.ApplyState(state, 1, nil, true)
 	f.Flush()
 	f.completeSync()
@@ -79,14 +79,6 @@ func TestTimeMarksRideOnWritesAndEndWithOneEntry(t *testing.T) {
 		if stampedCount := len(logged.Timeline.ListStamped()); stampedCount != 10*expected.extraEntryCount {
 			t.Errorf("retention=%v: stampedCount=%d, expected all marks with a retention and otherwise none", retention, stampedCount)
 		}
-	}
-}
-
-func TestNoTimeMarkIsLoggedBeforeTheFinalization(t *testing.T) {
-	f := &markFixture{hostFixture: newHostFixture()}
-	f.runFor(3*time.Second, f.writeDocument)
-	if marks := f.findPrimary(1).retention.logged.Timeline; !marks.IsZero() {
-		t.Errorf("marks=%+v, expected none", marks.ListMarks())
 	}
 }
 

@@ -3,7 +3,6 @@ package replication
 import (
 	"fmt"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
@@ -28,38 +27,16 @@ func (c *shardCopy) mayHoldLostWrites() bool {
 	if c.isListed || c.config == nil || c.verdict == verdictContained || c.isLossAccepted() {
 		return false
 	}
-	return c.verdict == verdictMissing || (c.canAskPrimary() || !c.isContainedInPrimary()) && c.getCommittedWriteSeqNo() > 0
-}
-
-// canAskPrimary is false while the primary runs release 0.4.0.
-func (c *shardCopy) canAskPrimary() bool {
-	return c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId())
-}
-
-// isContainedInPrimary reports whether the primary has the copy's committed writes, by a proof that needs no answer: the copy's
-// log ends in the primary's term, or that term is inheritedTerm.
-func (c *shardCopy) isContainedInPrimary() bool {
-	return max(c.log.getLast().Term, c.inheritedTerm) == c.config.PrimaryTerm
-}
-
-// updateInheritedTerm precedes the change to next. A verified member has every committed write of its primary until it restarts.
-// A copy on a full disk needs this proof, because it cannot store the no-op of its successor.
-func (c *shardCopy) updateInheritedTerm(next *protocol.Shard) {
-	if c.config == nil || next.GetPrimaryTerm() != c.config.PrimaryTerm+1 || !c.isContainedInPrimary() {
-		return
-	}
-	if incarnation := c.config.FindMember(next.PrimaryCopyId).GetVerifiedIncarnation(); incarnation != 0 && incarnation == next.PrimaryIncarnation {
-		c.inheritedTerm = next.PrimaryTerm
-	}
+	return c.verdict == verdictMissing || c.getCommittedWriteSeqNo() > 0
 }
 
 // isLossAccepted reports whether an operator has given up the writes of this unlisted copy that its shard lacks.
 //
 // A new history alone does not prove that. A recovery without some node starts one in every shard, and keeps no copies of a
-// shard that has no member there. Cluster version 4 does not record a discard, so it cannot tell the two apart.
+// shard that has no member there.
 func (c *shardCopy) isLossAccepted() bool {
 	return c.verdict == verdictDiscarded || c.log.getLast().Term < c.config.HistoryId &&
-		(c.config.IsCopyKept(c.id, c.manager.nodeID) || c.config.DiscardCount > 0 || !c.manager.state.HasVersion(cluster.VersionTermLineage))
+		(c.config.IsCopyKept(c.id, c.manager.nodeID) || c.config.DiscardCount > 0)
 }
 
 // hasDiverged reports whether the copy has committed entries that the current primary lacks, and whose loss nobody has accepted.
@@ -69,7 +46,6 @@ func (c *shardCopy) hasDiverged() bool {
 
 // updateVerdict precedes the change to next. After discard-kept-copies, a listed copy that has diverged is rebuilt like a damaged one.
 func (c *shardCopy) updateVerdict(next *protocol.Shard) {
-	c.updateInheritedTerm(next)
 	switch {
 	case c.config == nil || c.verdict == verdictDiscarded:
 	case next.GetDiscardCount() > c.config.DiscardCount && c.hasDiverged():
@@ -86,7 +62,7 @@ func (m *CopyManager) sendLineageChecks() {
 	}
 	m.nextLineageCheck = m.now + m.options.FailureTimeout
 	for _, c := range m.orderedCopies {
-		if c.verdict == verdictPending && c.mayHoldLostWrites() && c.canAskPrimary() {
+		if c.verdict == verdictPending && c.mayHoldLostWrites() && c.config.GetPrimary() != nil {
 			c.sendLineageCheck(c.getCommittedWriteSeqNo())
 		}
 		if c.needsSuffixCheck() {

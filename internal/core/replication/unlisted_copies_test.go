@@ -12,8 +12,6 @@ import (
 type unlistedFixture struct {
 	*summaryFixture
 	alarms []string
-	// peerVersion is the MaxClusterVersion of node 2.
-	peerVersion uint32
 }
 
 func (f *unlistedFixture) RaiseAlarm(description string) { f.alarms = append(f.alarms, description) }
@@ -22,7 +20,7 @@ func newUnlistedFixture() *unlistedFixture {
 	noop := protocol.NewNoop(protocol.TermID{7})
 	noop.Position = protocol.Position{Term: 1, SeqNo: 1}
 	write := protocol.Entry{Position: protocol.Position{Term: 1, SeqNo: 2}, Operation: protocol.OperationCreate, Key: protocol.NewKey("parcel", "scan")}
-	f := &unlistedFixture{summaryFixture: &summaryFixture{hostFixture: &hostFixture{}, summary: partition.Summary{}}, peerVersion: cluster.LatestVersion}
+	f := &unlistedFixture{summaryFixture: &summaryFixture{hostFixture: &hostFixture{}, summary: partition.Summary{}}}
 	f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Entries: []protocol.Entry{noop, write}, Committed: 2}})
 	return f
 }
@@ -35,8 +33,8 @@ func (f *unlistedFixture) isKeptAfter(change func(*protocol.Shard)) bool {
 	}
 	change(shard)
 	f.ApplyState(cluster.BuildState(&protocol.StateDelta{
-		Version: 1, ClusterVersion: f.peerVersion, LastShardId: 1, LastCopyId: 2, Shards: []*protocol.Shard{shard},
-		Nodes: []*protocol.Node{{Id: 1, Incarnation: 3, IsAlive: true}, {Id: 2, Incarnation: 2, IsAlive: true, MaxClusterVersion: f.peerVersion}},
+		Version: 1, LastShardId: 1, LastCopyId: 2, Shards: []*protocol.Shard{shard},
+		Nodes: []*protocol.Node{{Id: 1, Incarnation: 3, IsAlive: true}, {Id: 2, Incarnation: 2, IsAlive: true}},
 	}), 3, nil, true)
 	f.finishLivenessCheck()
 	return f.copies[1] != nil
@@ -118,59 +116,6 @@ func TestCopyWithLostWritesIsKeptWhateverElseHappensToIt(t *testing.T) {
 			}
 			if isKeptAfterDiscards(1) {
 				t.Error("the copy remains after discard-kept-copies")
-			}
-		})
-	}
-}
-
-func TestUnlistedCopyWaitsForTheUpgradeOfAPrimaryThatMayLackItsWrites(t *testing.T) {
-	for _, hasMissingWrites := range []bool{false, true} {
-		f := newUnlistedFixture()
-		f.peerVersion = cluster.Version4
-		if isKept := f.isKeptAfter(func(*protocol.Shard) {}); !isKept || len(f.lineageChecks) > 0 {
-			t.Fatalf("isKept=%t and lineageChecks=%+v, expected a kept copy that sends nothing to release 0.4.0", isKept, f.lineageChecks)
-		}
-		f.peerVersion = cluster.LatestVersion
-		startTerm := func(s *protocol.Shard) { s.PrimaryTerm = 3 }
-		f.isKeptAfter(startTerm)
-		f.answerLastCheck(t, hasMissingWrites)
-		if isKept := f.isKeptAfter(startTerm); isKept != hasMissingWrites || (len(f.alarms) == 1) != hasMissingWrites {
-			t.Errorf("isKept=%t and alarms=%q after hasMissingWrites=%t", isKept, f.alarms, hasMissingWrites)
-		}
-	}
-}
-
-// A move, a drain and a full disk must free their space during an upgrade too. The copy's log ends in term 1.
-func TestUnlistedCopyIsDroppedIfTheStatesProveThatAPreviousPrimaryHasItsWrites(t *testing.T) {
-	// step is a state in which copy 2 is verified in incarnation. Only the last step unlists copy 1.
-	type step struct{ term, incarnation uint64 }
-	for name, test := range map[string]struct {
-		steps  []step
-		isKept bool
-	}{
-		"same term":                  {[]step{{1, 2}, {1, 2}}, false},
-		"handoff":                    {[]step{{1, 2}, {2, 2}}, false},
-		"two handoffs":               {[]step{{1, 2}, {2, 2}, {3, 2}}, false},
-		"restarted member":           {[]step{{1, 1}, {2, 2}}, true},
-		"unverified member":          {[]step{{1, 0}, {2, 2}}, true},
-		"skipped term":               {[]step{{1, 2}, {3, 2}}, true},
-		"restart before the handoff": {[]step{{1, 1}, {2, 2}, {3, 2}}, true},
-		"restart after the handoff":  {[]step{{1, 1}, {2, 1}, {3, 2}}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newUnlistedFixture()
-			f.peerVersion = cluster.Version4
-			var isKept bool
-			for index, current := range test.steps {
-				isKept = f.isKeptAfter(func(s *protocol.Shard) {
-					s.PrimaryTerm, s.PrimaryIncarnation, s.InSync[0].VerifiedIncarnation = current.term, current.incarnation, current.incarnation
-					if index < len(test.steps)-1 {
-						s.Recovering = []*protocol.Copy{{Id: 1, NodeId: 1}}
-					}
-				})
-			}
-			if isKept != test.isKept {
-				t.Errorf("isKept=%t, expected %t", isKept, test.isKept)
 			}
 		})
 	}

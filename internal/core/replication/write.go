@@ -140,7 +140,7 @@ func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, 
 
 // isReleasable reports whether the batch's results may be sent.
 func (p *primary) isReleasable(batch *writeBatch) bool {
-	return batch.commitSeqNo <= p.applied.SeqNo && !p.awaitsSecondRound(batch)
+	return batch.commitSeqNo <= p.applied.SeqNo
 }
 
 // acknowledgeCommittedWrites releases the results that the global checkpoint covers.

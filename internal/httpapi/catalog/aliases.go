@@ -127,7 +127,7 @@ func NewPendingFenceError(refusal error) error {
 // CheckAliases is State.CheckAliases with OpenSearch's error types. It also checks the cluster version and the names.
 func CheckAliases(state *cluster.State, replacements ...*protocol.Index) error {
 	for _, index := range replacements {
-		if err := validateAliases(state, index.Aliases); err != nil {
+		if err := validateAliases(index.Aliases); err != nil {
 			return err
 		}
 	}
@@ -159,10 +159,7 @@ func AuthorizeAliases(call *rest.Call, state *cluster.State, replacements ...*pr
 }
 
 // validateAliases accepts only a result of PutAlias with valid names.
-func validateAliases(state *cluster.State, aliases []*protocol.Alias) error {
-	if len(aliases) > 0 && !state.HasVersion(cluster.VersionFences) {
-		return rest.NewArgumentError("%s", cluster.DescribeMissingVersion(cluster.VersionFences, "an alias"))
-	}
+func validateAliases(aliases []*protocol.Alias) error {
 	for i, alias := range aliases {
 		if err := ValidateAliasName(alias.GetName()); err != nil {
 			return err

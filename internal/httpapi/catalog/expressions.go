@@ -95,7 +95,7 @@ func ExpandConcreteIndices(call *rest.Call, state *cluster.State, expression str
 // GetAliasVersion returns the AliasVersion for the reads of the indices that ExpandIndices returns.
 func GetAliasVersion(call *rest.Call, state *cluster.State) uint64 {
 	for term := range strings.SplitSeq(call.GetVariable("index"), ",") {
-		if term != "" && term != "*" && term != "_all" && state.GetOpenIndex(term) == nil && state.HasVersion(cluster.VersionFences) {
+		if term != "" && term != "*" && term != "_all" && state.GetOpenIndex(term) == nil {
 			return state.Version
 		}
 	}

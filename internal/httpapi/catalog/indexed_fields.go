@@ -7,7 +7,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/tidwall/gjson"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
@@ -43,12 +42,10 @@ func (s Settings) GetResponseValue(name string) any {
 	return s[name]
 }
 
-func (d *Definition) validateIndexedFields(state *cluster.State) error {
+func (d *Definition) validateIndexedFields() error {
 	text := d.Settings[SettingIndexedFields]
 	if text == "" {
 		return nil
-	} else if err := rest.RequireVersion(state, cluster.VersionQueries, "setting ["+SettingIndexedFields+"]"); err != nil {
-		return err
 	}
 	mappings, _ := mapping.Parse(jsonvalue.View(d.Mappings)) // An earlier release may have stored invalid fields.
 	if _, err := postings.ParseSetting(text, mappings); err != nil {

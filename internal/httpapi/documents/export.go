@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/recordmerge"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
@@ -45,7 +44,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	budget := newPageBudget(call)
 	requests := []protocol.Request{h.newKeyOrderRequest(&budget, index.FirstShardId+uint64(shardNumber), protocol.Key(after), pageSize)}
-	requests[0].Read.RequestsLineage = restoredTerm != 0 && state.HasVersion(recordmerge.VersionOrigins)
+	requests[0].Read.RequestsLineage = restoredTerm != 0
 	if err := h.executeFirstRead(&budget, requests); err != nil {
 		return err
 	}

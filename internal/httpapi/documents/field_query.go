@@ -101,9 +101,7 @@ func convertQueryError(err error) error {
 func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices []*protocol.Index, s *search) error {
 	routingCount := len(s.routings)
 	q.sufficientCount = s.getSufficientCount()
-	if err := rest.RequireVersion(state, cluster.VersionQueries, "a search by fields"); err != nil {
-		return err
-	} else if len(indices)*routingCount > maxQueryReadCount {
+	if len(indices)*routingCount > maxQueryReadCount {
 		return rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads for a search by fields", routingCount, len(indices), maxQueryReadCount)
 	}
 	q.compiled, q.plans = nil, queryPlans{}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"unsafe"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/rest"
 )
@@ -34,7 +33,7 @@ func (h *handlers) executeRounds(call *rest.Call, s *search, reads []shardRead, 
 		hitCount++ // The next hit shows whether the last one's sort values need tie-breakers.
 	}
 	template := protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, IDs: s.ids, Limit: uint32(hitCount), IsDescending: s.isDescending, OmitsSource: !needsSource}
-	template.OmitsTotal = s.omitsTotal && h.catalog.GetState().HasVersion(cluster.VersionQueries)
+	template.OmitsTotal = s.omitsTotal
 	if s.setBound(&template); s.after.hasTieBreakers() && hitCount > 0 {
 		template.Limit++
 	}

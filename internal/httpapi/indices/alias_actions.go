@@ -184,9 +184,6 @@ type aliasPlan struct {
 }
 
 func (p *aliasPlan) buildChange(actions []*aliasAction) (*protocol.AliasChange, error) {
-	if !p.state.HasVersion(cluster.VersionFences) {
-		return nil, rest.NewArgumentError("%s", cluster.DescribeMissingVersion(cluster.VersionFences, "an alias"))
-	}
 	for _, action := range actions {
 		if err := p.applyAction(action); err != nil {
 			return nil, err

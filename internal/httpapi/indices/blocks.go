@@ -1,7 +1,6 @@
 package indices
 
 import (
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
@@ -44,9 +43,6 @@ func (h *handlers) handleAddBlock(call *rest.Call) error {
 // waitForBlocks reports whether every shard of indices follows its index.blocks.write by the deadline. It also runs if the
 // value is unchanged, because the request that changed it may have timed out.
 func (h *handlers) waitForBlocks(call *rest.Call, indices []*protocol.Index) bool {
-	if !h.catalog.GetState().HasVersion(cluster.VersionFences) {
-		return true // The request has reset a setting that no index can have.
-	}
 	_, isFenced := h.catalog.FenceIndices(indices, call.GetDeadline())
 	return isFenced
 }

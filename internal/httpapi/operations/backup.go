@@ -53,9 +53,6 @@ func findRepositoryProblems(state *cluster.State, record *protocol.Repository, n
 		})
 	}
 	rateAdvice := "raise the repository's rate (" + protocol.SettingSnapshotRate + ")"
-	if !state.HasVersion(cluster.VersionMutableRates) {
-		rateAdvice = "stop the policy and " + rateAdvice + " once no snapshot runs"
-	}
 	for _, policy := range record.Policies {
 		if policy.IsOverdue(now.UnixMilli()) {
 			problems = append(problems, Problem{

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/rejoin"
 )
@@ -51,7 +50,7 @@ func (c voterCounts) describeCriticalRacks(minCount int) string {
 // FindElectionRisks returns the smallest failure after which controllers could elect no leader, if it is a restart,
 // a rack's loss or both. It is a problem if controllers are missing, or if their racks are unbalanced. It is a
 // warning if the cluster just has too few controllers or racks.
-func FindElectionRisks(controllers []*protocol.ControllerInfo, clusterVersion uint32) (problems, warnings []Problem) {
+func FindElectionRisks(controllers []*protocol.ControllerInfo) (problems, warnings []Problem) {
 	counts := countVoters(controllers)
 	majority := counts.totalCount/2 + 1
 	// A restarted controller takes part only after this many, itself included, have run at the same time.
@@ -72,13 +71,9 @@ func FindElectionRisks(controllers []*protocol.ControllerInfo, clusterVersion ui
 		return buildRisk("Only %d of %d controllers work. If one of them restarts, no leader can be elected until another one returns.",
 			counts.workingCount, counts.totalCount), nil
 	case counts.workingCounts[""] > 0:
-		rackRemedy := "Restart them one at a time with --rack."
-		if clusterVersion == cluster.Version4 {
-			rackRemedy = "After `syncset finalize-upgrade`, restart them one at a time with --rack. Release 0.4.0 refuses that flag, so it would prevent a rollback."
-		}
 		return nil, []Problem{{
 			fmt.Sprintf("%d of %d controllers have no rack, so it is unknown whether elections survive a rack's loss.", counts.workingCounts[""], counts.totalCount),
-			rackRemedy,
+			"Restart them one at a time with --rack.",
 		}}
 	}
 	if racks := counts.describeCriticalRacks(majority); racks != "" {

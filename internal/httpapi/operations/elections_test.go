@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/operations"
 )
@@ -45,20 +44,12 @@ func TestElectionRisks(t *testing.T) {
 		{layout: "aab--", expectedProblem: "Only 3 of 5 controllers work. If one of them restarts"},
 		{layout: "??-", expectedProblem: "Only 2 of 3 controllers work"},
 	} {
-		problems, warnings := operations.FindElectionRisks(buildControllers(test.layout), cluster.LatestVersion)
+		problems, warnings := operations.FindElectionRisks(buildControllers(test.layout))
 		isExpected := func(risks []operations.Problem, expected string) bool {
 			return len(risks) == min(len(expected), 1) && strings.Contains(fmt.Sprint(risks), expected)
 		}
 		if !isExpected(problems, test.expectedProblem) || !isExpected(warnings, test.expectedWarning) {
 			t.Errorf("problems=%q and warnings=%q, expected %+v", problems, warnings, test)
-		}
-	}
-}
-
-func TestRackFlagIsAdvisedOnlyOnceNoRollbackIsPossible(t *testing.T) {
-	for clusterVersion, expected := range map[uint32]string{cluster.Version4: "After `syncset finalize-upgrade`", cluster.Version5: "Restart them"} {
-		if _, warnings := operations.FindElectionRisks(buildControllers("???"), clusterVersion); len(warnings) != 1 || !strings.HasPrefix(warnings[0].Remedy, expected) {
-			t.Errorf("clusterVersion=%d: warnings=%q, expected a remedy that starts with %q", clusterVersion, warnings, expected)
 		}
 	}
 }

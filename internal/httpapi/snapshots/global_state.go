@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -105,15 +104,11 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 	return counts, r.sendConcurrently(requests)
 }
 
-// checkRestoredTemplates returns an error if one of restored needs a later cluster version, or conflicts with a template that the restore does not replace.
+// checkRestoredTemplates returns an error if one of restored conflicts with a template that the restore does not replace.
 func (r *request) checkRestoredTemplates(state *cluster.State, restored []*protocol.Template) error {
 	remaining := maps.Clone(state.Templates)
 	for _, template := range restored {
 		delete(remaining, template.Name)
-		definition, _ := catalog.ParseDefinition(gjson.GetBytes(template.Body, "template")) // The source cluster has validated it.
-		if err := definition.ValidateVersionedSettings(state); err != nil {
-			return r.newRestoreError("index template [%s]: %s", template.Name, rest.ToError(err).Reason)
-		}
 	}
 	for _, other := range remaining {
 		for _, template := range restored {

@@ -74,12 +74,10 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 			return nil, newRepositoryMissingError(name)
 		case expected.HasDefinition(definition):
 			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}}, nil
-		case expected.HasLocation(definition) && state.HasVersion(cluster.VersionMutableRates):
+		case expected.HasLocation(definition):
 			replacement := proto.CloneOf(expected)
 			replacement.Settings = definition.Settings
 			return protocol.NewRepositoryChange(expected, replacement), nil
-		case len(expected.GetTasks()) > 0 && expected.HasLocation(definition):
-			conflict = "a snapshot runs: " + cluster.DescribeMissingVersion(cluster.VersionMutableRates, "a change of its rates")
 		case len(expected.GetTasks()) > 0:
 			conflict = "a snapshot runs"
 		case len(expected.GetDeletingIds()) > 0 && expected.Listing.GetFailure() == "", keepsDeletions && requireWritable(definition) != nil:

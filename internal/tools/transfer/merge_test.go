@@ -90,12 +90,6 @@ func TestUnconfirmedLineIsStoredOnlyIfAsked(t *testing.T) {
 	assertImportWithOptions(t, server.URL, ImportOptions{ReplacesExisting: true}, unconfirmed, ImportResult{Imported: 2})
 }
 
-func TestSalvagedLinesReplaceNothingBeforeFinalization(t *testing.T) {
-	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	assertImportResult(t, server.URL, formatSalvagedLine(1, 2, "1", 1, `{"n":1}`), ImportResult{Imported: 1})
-	assertImportResult(t, server.URL, formatSalvagedLine(1, 3, "1", 2, `{"n":2}`), ImportResult{Rejected: 1})
-}
-
 func formatChange(id string, seqNo, version int, source string) string {
 	suffix := `"deleted":true`
 	if source != "" {

@@ -1,7 +1,6 @@
 package linkmonitor
 
 import (
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -11,7 +10,7 @@ const SilenceReportInterval = pingDelay
 // reportSilentPeers names the live peers that answer on no path. A peer with a stalled disk or a blocked event loop
 // answers pings, and a saturated link delivers late replies, so neither is named. See journal/false-isolation.md.
 func (m *Monitor) reportSilentPeers() {
-	if m.now-m.silenceReportTime < SilenceReportInterval || !m.state.HasVersion(cluster.Version5) {
+	if m.now-m.silenceReportTime < SilenceReportInterval || m.state == nil {
 		return
 	}
 	var peers []protocol.NodeID

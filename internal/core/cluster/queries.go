@@ -1,4 +1,0 @@
-package cluster
-
-// VersionQueries has reads with a protocol.QueryPlan or with OmitsTotal.
-const VersionQueries = Version5
