@@ -1127,8 +1127,11 @@ type StateDelta struct {
 	DeletedTemplateNames []string               `protobuf:"bytes,15,rep,name=deleted_template_names,json=deletedTemplateNames,proto3" json:"deleted_template_names,omitempty"`
 	Users                []*User                `protobuf:"bytes,16,rep,name=users,proto3" json:"users,omitempty"`
 	DeletedUserNames     []string               `protobuf:"bytes,17,rep,name=deleted_user_names,json=deletedUserNames,proto3" json:"deleted_user_names,omitempty"`
-	Settings             []*Setting             `protobuf:"bytes,18,rep,name=settings,proto3" json:"settings,omitempty"`
-	DeletedSettingNames  []string               `protobuf:"bytes,19,rep,name=deleted_setting_names,json=deletedSettingNames,proto3" json:"deleted_setting_names,omitempty"`
+	// Each has only the name and revocations of a deleted user. Both need cluster version 6.
+	UserTombstones            []*User    `protobuf:"bytes,640,rep,name=user_tombstones,json=userTombstones,proto3" json:"user_tombstones,omitempty"`
+	DeletedUserTombstoneNames []string   `protobuf:"bytes,641,rep,name=deleted_user_tombstone_names,json=deletedUserTombstoneNames,proto3" json:"deleted_user_tombstone_names,omitempty"`
+	Settings                  []*Setting `protobuf:"bytes,18,rep,name=settings,proto3" json:"settings,omitempty"`
+	DeletedSettingNames       []string   `protobuf:"bytes,19,rep,name=deleted_setting_names,json=deletedSettingNames,proto3" json:"deleted_setting_names,omitempty"`
 	// Appended to the state's bounded lists.
 	AdminOutcomes  []*AdminOutcome `protobuf:"bytes,20,rep,name=admin_outcomes,json=adminOutcomes,proto3" json:"admin_outcomes,omitempty"`
 	RemovedNodeIds []uint64        `protobuf:"varint,21,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
@@ -1298,6 +1301,20 @@ func (x *StateDelta) GetUsers() []*User {
 func (x *StateDelta) GetDeletedUserNames() []string {
 	if x != nil {
 		return x.DeletedUserNames
+	}
+	return nil
+}
+
+func (x *StateDelta) GetUserTombstones() []*User {
+	if x != nil {
+		return x.UserTombstones
+	}
+	return nil
+}
+
+func (x *StateDelta) GetDeletedUserTombstoneNames() []string {
+	if x != nil {
+		return x.DeletedUserTombstoneNames
 	}
 	return nil
 }
@@ -1544,7 +1561,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
 	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\"\xd8\v\n" +
+	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\"\xd3\f\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1566,7 +1583,9 @@ const file_command_proto_rawDesc = "" +
 	"\ttemplates\x18\x0e \x03(\v2\x11.syncset.TemplateR\ttemplates\x124\n" +
 	"\x16deleted_template_names\x18\x0f \x03(\tR\x14deletedTemplateNames\x12#\n" +
 	"\x05users\x18\x10 \x03(\v2\r.syncset.UserR\x05users\x12,\n" +
-	"\x12deleted_user_names\x18\x11 \x03(\tR\x10deletedUserNames\x12,\n" +
+	"\x12deleted_user_names\x18\x11 \x03(\tR\x10deletedUserNames\x127\n" +
+	"\x0fuser_tombstones\x18\x80\x05 \x03(\v2\r.syncset.UserR\x0euserTombstones\x12@\n" +
+	"\x1cdeleted_user_tombstone_names\x18\x81\x05 \x03(\tR\x19deletedUserTombstoneNames\x12,\n" +
 	"\bsettings\x18\x12 \x03(\v2\x10.syncset.SettingR\bsettings\x122\n" +
 	"\x15deleted_setting_names\x18\x13 \x03(\tR\x13deletedSettingNames\x12<\n" +
 	"\x0eadmin_outcomes\x18\x14 \x03(\v2\x15.syncset.AdminOutcomeR\radminOutcomes\x12(\n" +
@@ -1662,18 +1681,19 @@ var file_command_proto_depIdxs = []int32{
 	26, // 23: syncset.StateDelta.shards:type_name -> syncset.Shard
 	27, // 24: syncset.StateDelta.templates:type_name -> syncset.Template
 	28, // 25: syncset.StateDelta.users:type_name -> syncset.User
-	13, // 26: syncset.StateDelta.settings:type_name -> syncset.Setting
-	11, // 27: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	29, // 28: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
-	18, // 29: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	30, // 30: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	31, // 31: syncset.StateDelta.repositories:type_name -> syncset.Repository
-	2,  // 32: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 26: syncset.StateDelta.user_tombstones:type_name -> syncset.User
+	13, // 27: syncset.StateDelta.settings:type_name -> syncset.Setting
+	11, // 28: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	29, // 29: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
+	18, // 30: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	30, // 31: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	31, // 32: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	2,  // 33: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
