@@ -97,7 +97,6 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	if err != nil {
 		return err
 	}
-	options.DefersQueries = *previousBinary != ""
 	driver.Recorder, driver.client = options.newRecorder(client), client
 	if err := driver.startCluster(); err != nil {
 		return err

@@ -40,8 +40,5 @@ func (d *faultDriver) runUpgrade() error {
 	d.recordFault(audit.FaultFinalizeUpgrade, nil)
 	go d.client.SendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
 	d.sleepLogUniformly()
-	if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.SendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", "")); err != nil {
-		return err
-	}
-	return d.StartQueries()
+	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.SendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""))
 }

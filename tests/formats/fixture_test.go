@@ -153,7 +153,7 @@ func runForFixtures(t *testing.T, test func(t *testing.T, directory, host string
 func TestFixturesOpen(t *testing.T) {
 	runForFixtures(t, func(t *testing.T, directory, host string, port int) {
 		var flags []string
-		if readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int() < 4 {
+		if readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int() < 5 {
 			assertOldFormatIsRefused(t, directory)
 			flags = []string{"--convert-data"}
 		}

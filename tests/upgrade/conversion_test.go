@@ -83,7 +83,8 @@ func TestOlderClusterNeedsAFullStop(t *testing.T) {
 		initFlags []string
 	}{
 		{version1Release, nil}, {version2Release, []string{"--cluster-version=1"}}, {version2Release, nil},
-		{version3Release, nil}, {previousRelease, []string{"--cluster-version=3"}},
+		{version3Release, nil}, {version4Release, []string{"--cluster-version=3"}},
+		{version4Release, nil}, {previousRelease, []string{"--cluster-version=4"}},
 	} {
 		t.Run(fmt.Sprint(test.commit, test.initFlags), func(t *testing.T) {
 			t.Parallel()
@@ -123,13 +124,13 @@ func TestOlderClusterNeedsAFullStop(t *testing.T) {
 	}
 }
 
-// The controllers' log begins at version 2, and one node is down while release 0.4.0 is finalized.
+// The controllers' log begins at version 2, and one node is down while release 0.5.0 is finalized.
 func TestNodeThatMissedThePreviousFinalizationIsConvertedAlone(t *testing.T) {
 	previous, latest := buildReleases(t)
 	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version2Release)})
 	loaded, nodes := cluster.StartLoad(100), cluster.GetNodes()
 	loaded.RequireProgress()
-	restartProcesses(cluster, previous, slices.Concat(cluster.GetControllers(), nodes))
+	restartProcesses(cluster, previous, slices.Concat(cluster.GetControllers(), nodes), conversionFlag)
 	cluster.RequireGreen()
 	cluster.RequireNoError(nodes[0].Stop())
 	finalizeUpgrade(t, previous, nodes[1])
@@ -144,10 +145,10 @@ func TestNodeThatMissedThePreviousFinalizationIsConvertedAlone(t *testing.T) {
 	requireCompleteUpgrade(t, loaded)
 }
 
-// A finalization by release 0.4.0 that stopped after its first step has left the controllers at format 4, and the cluster at version 3.
+// A finalization by release 0.5.0 that stopped after its first step has left the controllers at format 5, and the cluster at version 4.
 func TestInterruptedPreviousFinalizationIsCompleted(t *testing.T) {
 	previous, latest := buildReleases(t)
-	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1, InitFlags: []string{"--cluster-version=3"}})
+	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1, InitFlags: []string{"--cluster-version=4"}})
 	loaded, nodes, controller := cluster.StartLoad(100), cluster.GetNodes(), cluster.GetControllers()[0]
 	// The second step waits for the paused node, which stays alive within the failure timeout.
 	restartProcesses(cluster, previous, cluster.GetControllers(), "--failure-timeout=1m")

@@ -66,7 +66,8 @@ func TestReleasesShareARepository(t *testing.T) {
 
 // Release 0.3.0 raises the replicas of an index that 0.4.0 has restored, without applying the deferred minimum.
 func TestRestoredMinimumReturnsAfterAConversion(t *testing.T) {
-	previous, latest := buildReleases(t)
+	t.Parallel()
+	previous, latest := buildRelease(t, version4Release), testcluster.GetExecutable(t)
 	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version3Release), NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
 	oldNode := cluster.GetNodes()[2]
 	restartProcesses(cluster, previous, cluster.GetNodes()[:2])

@@ -1,4 +1,4 @@
-// Package upgrade tests the rolling upgrade from release 0.4.0 and the conversion of older clusters. It builds those releases from Git.
+// Package upgrade tests the rolling upgrade from release 0.5.0 and the conversion of older clusters. It builds those releases from Git.
 package upgrade
 
 import (
@@ -23,11 +23,12 @@ import (
 
 const (
 	enablingVariable = "SYNCSET_UPGRADE_TESTS"
-	// The commits of the releases 0.1.0 to 0.4.0.
+	// The commits of the releases 0.1.0 to 0.5.0.
 	version1Release = "c95852f"
 	version2Release = "4e7be89"
 	version3Release = "99148f8"
-	previousRelease = "537b0e6"
+	version4Release = "537b0e6"
+	previousRelease = "a0859184"
 )
 
 // buildMutex lets concurrent builds of a release find its packages in the build cache.
@@ -209,8 +210,8 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	f.waitForSuggestion(false)
 	f.RequireProgress()
 
-	f.requireRefusedRollback(previous, nodes[0], "format_version 5, expected 1 to 4")
-	f.requireRefusedRollback(previous, controllers[0], "format version is 5, expected 1 to 4")
+	f.requireRefusedRollback(previous, nodes[0], "format_version 6, expected 1 to 5")
+	f.requireRefusedRollback(previous, controllers[0], "format version is 6, expected 1 to 5")
 	f.requireRefusedRollback(previous, gateways[0], "no common wire version")
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		// Without credentials for the node, status asks the controller.

@@ -16,10 +16,15 @@ import (
 	"syncset/internal/testutil"
 )
 
-// Each case of testdata/replay.bin.gz has a snapshot, a command, and the deltas that release 0.4.0 computed from them at
-// the cluster versions 1 to 4. Controllers of both releases replay the same Raft log, so they must reach the same state.
+// Controllers of two releases replay the same Raft log, so they must reach the same state.
 func TestCommandsOfEarlierVersionsGiveTheSameDeltas(t *testing.T) {
-	file, err := os.Open("testdata/replay.bin.gz")
+	requireRecordedDeltas(t, "testdata/replay.bin.gz", cluster.Version1, cluster.Version4)  // Recorded by release 0.4.0.
+	requireRecordedDeltas(t, "testdata/replay5.bin.gz", cluster.Version5, cluster.Version5) // Recorded by release 0.5.0.
+}
+
+// requireRecordedDeltas reads cases that each have a snapshot, a command, and one delta per cluster version.
+func requireRecordedDeltas(t *testing.T, path string, firstVersion, lastVersion uint32) {
+	file, err := os.Open(path)
 	testutil.RequireNoError(t, err)
 	defer file.Close()
 	decompressor, err := gzip.NewReader(file)
@@ -32,7 +37,7 @@ func TestCommandsOfEarlierVersionsGiveTheSameDeltas(t *testing.T) {
 			return
 		}
 		testutil.RequireNoError(t, errors.Join(err, protodelim.UnmarshalFrom(reader, command)))
-		for version := uint32(cluster.Version1); version <= cluster.Version4; version++ {
+		for version := firstVersion; version <= lastVersion; version++ {
 			expected := &protocol.StateDelta{}
 			testutil.RequireNoError(t, protodelim.UnmarshalFrom(reader, expected))
 			snapshot.ClusterVersion, snapshot.RequiredVersion = version, version

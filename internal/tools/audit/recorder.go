@@ -41,8 +41,6 @@ type Options struct {
 	// SingleIndex, if set, names an existing index that gets all document requests. The loads that need other
 	// indices or settings do not run, so a test can predict what the nodes store.
 	SingleIndex string
-	// DefersQueries leaves the call of StartQueries to the caller, whose cluster is not at version 5 yet.
-	DefersQueries bool
 }
 
 // Recorder sends operations and keeps their results.
@@ -203,10 +201,7 @@ func (r *Recorder) StartLoad(ctx context.Context) error {
 	restarting := &restartingConsumer{feedConsumer: &feedConsumer{Recorder: r, index: r.getGroupIndex()}}
 	r.consumers = append(r.consumers, restarting.feedConsumer)
 	r.startClient(restarting.followFeedWithRestarts)
-	if r.options.DefersQueries {
-		return nil
-	}
-	err := r.StartQueries()
+	err := r.startQueries()
 	if err != nil {
 		r.StopLoad()
 	}

@@ -36,9 +36,8 @@ func (r *Recorder) getQueryIndices() []string {
 	return []string{r.GetRegisterIndex(), r.getGroupIndex(), r.getExpiringIndex()}
 }
 
-// StartQueries maps and indexes fields of documents that the load already writes, and starts the clients that query them.
-// It needs cluster version 5. StartLoad calls it unless Options.DefersQueries is set.
-func (r *Recorder) StartQueries() error {
+// startQueries maps and indexes fields of documents that the load already writes, and starts the clients that query them.
+func (r *Recorder) startQueries() error {
 	const clientCount = 2
 	for _, index := range r.getQueryIndices() {
 		if err := r.SendOperatorRequest(http.MethodPut, "/"+index+"/_mapping", `{"properties":{"depot":{"type":"keyword"},"value":{"type":"long"}}}`); err != nil {
