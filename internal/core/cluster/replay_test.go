@@ -40,7 +40,9 @@ func requireRecordedDeltas(t *testing.T, path string, firstVersion, lastVersion 
 		for version := firstVersion; version <= lastVersion; version++ {
 			expected := &protocol.StateDelta{}
 			testutil.RequireNoError(t, protodelim.UnmarshalFrom(reader, expected))
-			snapshot.ClusterVersion, snapshot.RequiredVersion = version, version
+			if firstVersion < lastVersion {
+				snapshot.ClusterVersion, snapshot.RequiredVersion = version, version
+			}
 			_, actual, _ := cluster.Apply(cluster.BuildState(proto.CloneOf(snapshot)), proto.CloneOf(command))
 			if !proto.Equal(removeErrorReasons(actual), removeErrorReasons(expected)) {
 				t.Fatalf("case %d at version %d: {%v} gives\n{%v}, expected\n{%v}", caseCount, version, command, actual, expected)
