@@ -9,11 +9,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/testutil"
+	"syncset/internal/timeutil"
+	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -32,6 +36,33 @@ func waitForValue(t *testing.T, cluster *testcluster.Cluster, path, query, expec
 func waitUntilCaughtUp(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
 	waitForValue(t, cluster, "/_syncset/standby/scans", `shards.#(state!="caught_up")#`, "[]")
+}
+
+// startScanner sends scans to site, and retries only the statuses that parcel-tracking.md of release 0.5.0 lists.
+// finishScanner sends the pending scan to newSite, and returns the number of scans that have left the scanner's queue.
+func startScanner(t *testing.T, site *testcluster.Cluster) (finishScanner func(newSite *testcluster.Cluster) (scanCount int)) {
+	scanCount, siteClient := 0, site.RequireClient()
+	sendScan := func(siteClient *client.Client) {
+		response, err := siteClient.Send(t.Context(), http.MethodPut, fmt.Sprint("/scans/_create/scan-", scanCount), []byte("{}"))
+		if err == nil && response.StatusCode != http.StatusTooManyRequests && response.StatusCode < http.StatusInternalServerError {
+			scanCount++
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var scanner sync.WaitGroup
+	scanner.Go(func() {
+		for timeutil.SleepFor(ctx, time.Millisecond) {
+			sendScan(siteClient)
+		}
+	})
+	t.Cleanup(scanner.Wait)
+	return func(newSite *testcluster.Cluster) int {
+		cancel()
+		scanner.Wait()
+		sendScan(siteClient)
+		sendScan(newSite.RequireClient())
+		return scanCount
+	}
 }
 
 func TestManualRunsAsWritten(t *testing.T) {
@@ -94,9 +125,11 @@ func TestManualRunsAsWritten(t *testing.T) {
 	startNextScript()
 	waitUntilCaughtUp(t, east)
 	west.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/last", "{}")
+	finishScanner := startScanner(t, west)
 	runNextScript("0 applied, 0 already present, 0 conflicts")
+	scanCount := finishScanner(east)
 	east.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/after-the-move", "{}")
-	waitForValue(t, east, "/scans/_count", "count", "6")
+	waitForValue(t, east, "/scans/_count", "count", fmt.Sprint(6+scanCount))
 	waitForValue(t, east, "/scans/_doc/state", "_source.site", "east")
 	if len(scripts) > 0 {
 		t.Errorf("the test has not run %s", scripts[0][1])

@@ -34,7 +34,9 @@ type model struct {
 	pages []modelPage
 	// laterKeys were written by the promoted site's clients.
 	laterKeys map[protocol.Key]bool
-	counts    map[string]int
+	// noopKeys had an update there that changed nothing, while the tail was pending.
+	noopKeys map[protocol.Key]bool
+	counts   map[string]int
 }
 
 type modelPage struct {
@@ -153,12 +155,13 @@ func (m *model) mergeRecord(log shardLog, record *protocol.Document) {
 		history.Terms = history.Terms[1:]
 	}
 	write := convertToWrite(record)
-	write.SetMerge(record.Version, NewTailOrigin(history, record.SeqNo))
+	write.SetMerge(record.Version, NewTailOrigin(position, history, record.SeqNo))
 	current, lastVersion := m.getVisibleRecord(record.Key)
 	decision := DecideMerge(&write, &current, m.target.computeSummary())
 	switch decision {
 	case recordmerge.Apply:
 		m.counts["applied merges"]++
+		m.requireTrue(!m.noopKeys[record.Key], "a merge replaces an acknowledged no-op update of key %q", record.Key)
 		m.requireTrue(m.writes.includesWrite(record.Version, lastVersion), "a merge replaces write %d with write %d, which does not follow it", lastVersion, record.Version)
 		_, entry, _ := decision.EvaluateWrite(&write, &current)
 		m.target.appendEntry(entry)
@@ -180,6 +183,13 @@ func (m *model) changePromotedSite() {
 		m.purgeTarget()
 	case 2:
 		m.deliverPage()
+	case 3:
+		if current, _ := m.getVisibleRecord(pickKey(m.random)); current.IsLive && cluster.IsTailPending(m.index) {
+			if entry, hasEntry := m.getShard().EvaluateNoop(&current); hasEntry {
+				m.target.appendEntry(entry)
+			}
+			m.laterKeys[current.Key], m.noopKeys[current.Key] = true, true
+		}
 	}
 }
 
@@ -222,6 +232,9 @@ func (m *model) runPhases() {
 	for range m.random.IntN(2) * 2 * recordmerge.MaxOriginTermCount {
 		m.source.startTerm(m.random)
 	}
+	for range m.random.IntN(3) {
+		m.changeSource(forks)
+	}
 	m.recoverTail()
 	recovered := m.target.listRecords()
 	for key, record := range m.source.listRecords() {
@@ -242,7 +255,7 @@ func TestModelKeepsOneHistoryAndOverwritesNoLaterWrite(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(modelSeedCount) {
 		m := &model{
-			t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), writes: ancestry{0}, laterKeys: map[protocol.Key]bool{}, counts: counts,
+			t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), writes: ancestry{0}, laterKeys: map[protocol.Key]bool{}, noopKeys: map[protocol.Key]bool{}, counts: counts,
 			index: &protocol.Index{Settings: &protocol.IndexSettings{OtherSettings: map[string]string{cluster.SettingStandby: "true"}}},
 		}
 		m.runPhases()

@@ -65,6 +65,15 @@ func (s Shard) KeepsTombstones() bool {
 	return cluster.IsTailPending(s.Index) || cluster.IsStandby(s.Index) && (!cluster.AcceptsPages(s.Index) || s.GetStatus().HasLaterWrites)
 }
 
+// EvaluateNoop returns the entry of an update that has left current unchanged. A tail recognizes a later write only
+// by its entry, so a record that the tail could replace is logged again, with its version.
+func (s Shard) EvaluateNoop(current *protocol.Document) (entry protocol.Entry, hasEntry bool) {
+	if !cluster.IsTailPending(s.Index) || current.SeqNo > s.GetStatus().SeqNo && current.Origin == "" {
+		return entry, false
+	}
+	return protocol.Entry{Operation: protocol.OperationReplace, HasRouting: current.HasRouting, Version: current.Version, Key: current.Key, Source: current.Source}, true
+}
+
 // EvaluatePosition returns the result and the entry of the ActionSetPosition that ends an accepted page.
 func (s Shard) EvaluatePosition(write *protocol.Write, clock Clock) (protocol.WriteResult, protocol.Entry) {
 	position, _ := protocol.DecodeStandbyPosition(write.Source) // document.ValidateWrites has checked it.

@@ -204,7 +204,7 @@ func (p *aliasPlan) buildChange(actions []*aliasAction) (*protocol.AliasChange, 
 		change.Indices = append(change.Indices, &protocol.Index{Uuid: p.state.Indices[name].Uuid, Aliases: p.aliases[name]})
 	}
 	replacements, _ := p.state.BuildReplacements(change)
-	return change, cmp.Or(catalog.AuthorizeAliases(p.call, p.state, replacements...), catalog.CheckAliases(p.state, replacements...))
+	return change, cmp.Or(catalog.AuthorizeAliases(p.call, p.state, replacements...), catalog.CheckStandbyAliases(p.state, replacements...), catalog.CheckAliases(p.state, replacements...))
 }
 
 func (p *aliasPlan) applyAction(action *aliasAction) error {

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -26,7 +25,9 @@ type Metadata struct {
 	SourceStateVersion uint64 `json:"source_state_version,omitempty"`
 	// RetentionClockNs is set if the standby's documents age no further until a PUT returns it.
 	RetentionClockNs int64 `json:"retention_clock_ns,omitempty"`
-	// IsTail selects a promoted index with a pending tail, which takes only the source's unsent changes of users.
+	// IsStandby is set in a response if the index refuses client writes.
+	IsStandby bool `json:"standby,omitempty"`
+	// IsTail selects a promoted index with a pending tail, which takes only the source's unsent changes.
 	IsTail bool `json:"tail,omitempty"`
 	// Digest identifies Content, which is an encoded protocol.SourceMetadata. A response omits the Content with known_digest.
 	Digest  string `json:"digest,omitempty"`
@@ -62,7 +63,7 @@ func (h *handlers) handleGetMetadata(call *rest.Call) error {
 		return catalog.NewIndexNotFoundError(call.GetVariable("index"), "; it was deleted")
 	}
 	response := h.metadata.describeIndex(state, index, call.GetParameter("known_digest"), call.Principal != nil)
-	response.RetentionClockNs = getUnconfirmedClock(state, index)
+	response.RetentionClockNs, response.IsStandby = getUnconfirmedClock(state, index), cluster.IsStandby(index)
 	if !call.GetBool("content", true) {
 		response.Content = nil
 	}
@@ -82,8 +83,8 @@ func (c *metadataCache) describeIndex(state *cluster.State, index *protocol.Inde
 	if knownDigest != "" && result.Digest == knownDigest {
 		return result
 	}
-	source := &protocol.SourceMetadata{ClusterId: state.ClusterID, Settings: catalog.FormatIndexSettings(index.Settings), Mappings: index.Settings.Mappings, Aliases: index.Aliases}
-	maps.DeleteFunc(source.Settings, isSiteSetting)
+	source := &protocol.SourceMetadata{ClusterId: state.ClusterID, Settings: catalog.FormatReplicatedSettings(index.Settings), Mappings: index.Settings.Mappings, Aliases: index.Aliases}
+	source.AliasIndices = listAliasIndices(state, index)
 	if state.ListFollowingIndices()[index.StandbyMetadata.GetSourceClusterId()] == "" {
 		source.FormerSource = index.StandbyMetadata
 	}
@@ -114,8 +115,13 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		return err
 	}
 	checkMode, planChange := func(index *protocol.Index) error { return h.admitPages(call, index) }, planReplication
+	var unmergedChanges []string
 	if request.IsTail {
 		checkMode, planChange = checkTailPending, planTail
+		var err error
+		if unmergedChanges, err = h.mergeDefinition(call, request.IndexUUID, source); err != nil {
+			return err
+		}
 	}
 	if call.Principal == nil {
 		source.Users = nil
@@ -137,8 +143,11 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		change := plan.change
 		shadowedNames = slices.Compact(slices.Sorted(slices.Values(append(shadowedNames, plan.shadowedNames...))))
 		if change == nil {
-			h.catalog.FenceAliases(index.UnfencedAliases, call.GetDeadline()) // A promotion confirms them in any case.
+			h.catalog.FenceAliases(slices.Concat(index.UnfencedAliases, catalog.ListAliasNames(index.Aliases)), call.GetDeadline()) // A promotion confirms them in any case.
 			response := map[string]any{"acknowledged": plan.aliasError == nil, "shadowed_users": shadowedNames, "has_lost_source_state": index.StandbyMetadata.GetHasLostSourceState()}
+			if unmergedChanges != nil {
+				response["unmerged_changes"] = unmergedChanges
+			}
 			if plan.aliasError != nil {
 				response["alias_error"] = plan.aliasError.Error()
 			}

@@ -34,7 +34,7 @@ func planReplication(state *cluster.State, index *protocol.Index, source *protoc
 	if len(source.Users) > 0 && source.ClusterId != state.ClusterID {
 		users = standby.PlanUsers(state, index, source)
 	}
-	aliases, aliasError := selectAliases(state, index, source.Aliases)
+	aliases, aliasError := planAliases(state, index, source)
 	plan.shadowedNames, plan.aliasError = users.ShadowedNames, aliasError
 	if plan.change, err = buildReplication(state, index, source, users, aliases); plan.change == nil && err == nil {
 		plan.change = buildConfirmation(index, source, request.SourceStateVersion, min(request.RetentionClockNs, int64(state.RetentionClock)))

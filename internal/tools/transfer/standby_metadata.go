@@ -64,6 +64,9 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 	if err != nil {
 		return err
 	}
+	if source.IsStandby && m.onShardComplete == nil {
+		return m.newStandbySourceError()
+	}
 	if source.Digest != m.latest.Digest {
 		m.latest, m.targetDigest = source, ""
 	}
@@ -104,9 +107,9 @@ func (p *sitePair) storeMetadata(ctx context.Context, timeout time.Duration, sou
 	return response, err == nil, err
 }
 
-// recoverUsers merges the source's unsent changes of users into the promoted target. hasLostState means that the
+// recoverUsers merges the source's unsent changes of users, settings, mappings and aliases into the promoted target. hasLostState means that the
 // source has returned to an older cluster state, so that some of them may be lost.
-func (p *sitePair) recoverUsers(ctx context.Context) (hasLostState bool, err error) {
+func (p *sitePair) recoverUsers(ctx context.Context) (hasLostState bool, unmergedChanges []gjson.Result, err error) {
 	err = retryForever(ctx, func(timeout time.Duration) error {
 		target, err := p.target.fetchMetadata(ctx, timeout, p.getMetadataPath()+"?content=false", p.targetUUID)
 		if err != nil {
@@ -122,10 +125,10 @@ func (p *sitePair) recoverUsers(ctx context.Context) (hasLostState bool, err err
 			return cmp.Or(err, errors.New("--to: the users have changed during the request"))
 		}
 		logShadowedUsers(response.Get("shadowed_users"), "both sites have changed these users, which stay as they are at --to")
-		hasLostState = response.Get("has_lost_source_state").Bool()
+		hasLostState, unmergedChanges = response.Get("has_lost_source_state").Bool(), response.Get("unmerged_changes").Array()
 		return nil
 	})
-	return hasLostState, err
+	return hasLostState, unmergedChanges, err
 }
 
 func (p *sitePair) getMetadataPath() string { return p.getStandbyPath() + "/_metadata" }

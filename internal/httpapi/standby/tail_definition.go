@@ -1,0 +1,178 @@
+package standby
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+)
+
+const mappingsPartName = "mappings"
+
+// definitionParts has the text of each replicated setting, each alias and the mappings of an index.
+type definitionParts map[string]string
+
+func getAliasPartName(name string) string { return "alias " + name }
+
+func listDefinitionParts(settings map[string]string, mappings []byte, aliases []*protocol.Alias) definitionParts {
+	parts := definitionParts{}
+	maps.Copy(parts, settings)
+	parts[mappingsPartName] = cmp.Or(string(mappings), "{}")
+	for name, options := range catalog.FormatAliases(aliases) {
+		text, _ := json.Marshal(options)
+		parts[getAliasPartName(name)] = string(text)
+	}
+	return parts
+}
+
+func listIndexParts(index *protocol.Index) definitionParts {
+	return listDefinitionParts(catalog.FormatReplicatedSettings(index.Settings), index.Settings.Mappings, index.Aliases)
+}
+
+// hashPart returns zero for a missing part, as a lookup in the result of hashParts does.
+func (p definitionParts) hashPart(name string) uint64 {
+	if p[name] == "" {
+		return 0
+	}
+	return xxh3.HashString(p[name])
+}
+
+func (p definitionParts) hashParts() map[string]uint64 {
+	hashes := map[string]uint64{}
+	for name := range p {
+		hashes[name] = p.hashPart(name)
+	}
+	return hashes
+}
+
+// newPendingTail returns the promotion of the fenced standby index, which has the last definition that it has copied.
+func newPendingTail(state *cluster.State, index *protocol.Index) *protocol.StandbyPromotion {
+	promotion := &protocol.StandbyPromotion{Phase: protocol.StandbyPromotion_TAIL_PENDING}
+	if state.HasVersion(cluster.VersionSharedDefinition) {
+		promotion.SharedDefinitionHashes = listIndexParts(index).hashParts()
+	}
+	return promotion
+}
+
+// definitionMerge is a three-way merge of the old site's definition into a promoted index.
+type definitionMerge struct {
+	state  *cluster.State
+	source *protocol.SourceMetadata
+	// next is the index with the merged changes.
+	next *protocol.Index
+	// unmergedChanges describe the others for the operator.
+	unmergedChanges []string
+}
+
+// planDefinitionMerge returns the next command, or nil once index has every change that it can take.
+func planDefinitionMerge(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata) (_ *protocol.AdminRequest, unmergedChanges []string) {
+	m := definitionMerge{state: state, source: source, next: proto.CloneOf(index)}
+	current, offered := listIndexParts(index), listDefinitionParts(source.Settings, source.Mappings, source.Aliases)
+	shared, promotion := index.StandbyPromotion.SharedDefinitionHashes, m.next.StandbyPromotion
+	names := slices.Concat(slices.Collect(maps.Keys(current)), slices.Collect(maps.Keys(offered)), slices.Collect(maps.Keys(shared)))
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		var err error
+		switch {
+		case shared != nil && offered.hashPart(name) == shared[name]:
+		case current[name] == offered[name] && shared != nil: // A repeated recovery must not undo a later change.
+			promotion.SharedDefinitionHashes[name] = offered.hashPart(name)
+		case current[name] == offered[name]:
+		case shared != nil && current.hashPart(name) != shared[name]:
+			err = errors.New("both sites have changed it")
+		case shared == nil && name != catalog.SettingRetention: // In doubt the longer retention applies, because an expiry is final.
+			err = errors.New("the index was promoted before cluster version 6, so either site may have changed it")
+		default:
+			err = m.mergePart(name)
+		}
+		if err != nil {
+			m.unmergedChanges = append(m.unmergedChanges, fmt.Sprintf("[%s] is %.200s at the old site, and stays %.200s: %s",
+				name, cmp.Or(offered[name], "absent"), cmp.Or(current[name], "absent"), rest.ToError(err).Reason))
+		}
+	}
+	return m.buildRequest(index), m.unmergedChanges
+}
+
+// mergePart gives m.next the source's value of the part with name, or returns why that is unsafe.
+func (m *definitionMerge) mergePart(name string) error {
+	for _, alias := range slices.Concat(m.source.Aliases, m.next.Aliases) {
+		if name == getAliasPartName(alias.GetName()) {
+			return m.addAlias(alias)
+		}
+	}
+	definition := catalog.Definition{Settings: catalog.FormatIndexSettings(m.next.Settings), Mappings: m.next.Settings.Mappings}
+	if name == mappingsPartName {
+		definition.Mappings = m.source.Mappings
+	} else if delete(definition.Settings, name); m.source.Settings[name] != "" {
+		definition.Settings[name] = m.source.Settings[name]
+	}
+	settings, err := definition.Resolve(m.state)
+	switch {
+	case err != nil:
+		return err
+	case cluster.HasShorterRetention(&protocol.Index{Settings: settings}, m.next), name == catalog.SettingDeletionProtection && m.source.Settings[name] != "true":
+		return errors.New("it could delete documents that this site has acknowledged")
+	}
+	m.next.Settings = settings
+	return nil
+}
+
+// addAlias takes only a new name. Moving or removing an alias would redirect the clients that this site serves.
+func (m *definitionMerge) addAlias(alias *protocol.Alias) error {
+	if len(m.state.ListAliasIndices(alias.Name)) > 0 {
+		return errors.New("clients of this site may use the alias")
+	}
+	next := proto.CloneOf(m.next)
+	next.Aliases = catalog.PutAlias(next.Aliases, alias)
+	err := catalog.CheckAliases(m.state, next)
+	if err == nil {
+		m.next.Aliases = next.Aliases
+	}
+	return err
+}
+
+func (m *definitionMerge) buildRequest(index *protocol.Index) *protocol.AdminRequest {
+	switch {
+	case !proto.Equal(m.next.Settings, index.Settings):
+		update := &protocol.Index{Uuid: index.Uuid, Settings: m.next.Settings}
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: update}, ExpectedSettings: index.Settings}
+	case len(m.next.Aliases) != len(index.Aliases):
+		change := &protocol.AliasChange{Indices: []*protocol.Index{{Uuid: index.Uuid, Aliases: m.next.Aliases}}, BaseStateVersion: m.state.Version}
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}
+	case !proto.Equal(m.next.StandbyPromotion, index.StandbyPromotion):
+		change := &protocol.StandbyPromotionChange{IndexUuid: index.Uuid, Expected: index.StandbyPromotion, Replacement: m.next.StandbyPromotion}
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeStandbyPromotion{ChangeStandbyPromotion: change}}
+	default:
+		return nil
+	}
+}
+
+// mergeDefinition applies the old site's unsent changes of the settings, mappings and aliases, and describes those that it cannot apply.
+func (h *handlers) mergeDefinition(call *rest.Call, indexUUID string, source *protocol.SourceMetadata) (unmergedChanges []string, err error) {
+	for {
+		index, err := h.findWritableIndex(call, indexUUID, checkTailPending)
+		if err != nil {
+			return nil, err
+		}
+		state := h.catalog.GetState()
+		if state.Indices[index.Name] != index { // BaseStateVersion must be that of the aliases.
+			continue
+		}
+		request, unmergedChanges := planDefinitionMerge(state, index, source)
+		if request == nil {
+			return unmergedChanges, nil
+		}
+		if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), request); err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
+			return nil, err
+		}
+	}
+}
