@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -52,6 +53,9 @@ type electionMonitor struct {
 	// Only candidateID gets this member's pre-vote until grantEndTime, so that the Raft vote does not split.
 	candidateID  string
 	grantEndTime time.Duration
+	// holdEndTime is the end of the first grant since contactTime, or zero. Unlike grantEndTime it is not renewed, so a
+	// candidate that receives no responses cannot prevent Raft's own elections.
+	holdEndTime time.Duration
 }
 
 // getMaxHeartbeatInterval returns the longest interval of Raft's heartbeats, which is random.
@@ -66,7 +70,7 @@ func (e *electionMonitor) recordLeaderContact(connection *transport.Conn) {
 	if e.leaderConnection != nil {
 		e.jitter.AddSample(now, now-e.contactTime-e.getMaxHeartbeatInterval())
 	}
-	e.contactTime, e.leaderConnection, e.isLeaderClosed = now, connection, false
+	e.contactTime, e.leaderConnection, e.isLeaderClosed, e.holdEndTime = now, connection, false, 0
 }
 
 func (e *electionMonitor) getContactTime() time.Time {
@@ -84,9 +88,9 @@ func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
 	}
 }
 
-// grantPreVote reports whether the leader is silent, and reserves the pre-vote for candidateID. The candidate
-// itself needs a longer silence than the members that agree with it.
-func (e *electionMonitor) grantPreVote(candidateID string) bool {
+// grantPreVote reports whether the leader is silent, and reserves the pre-vote for candidateID until disks with syncLatency
+// have stored its term and the votes. The candidate itself needs a longer silence than the members that agree with it.
+func (e *electionMonitor) grantPreVote(candidateID string, syncLatency time.Duration) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	now, timeout := time.Since(e.startTime), e.member.options.ElectionTimeout
@@ -98,8 +102,17 @@ func (e *electionMonitor) grantPreVote(candidateID string) bool {
 	if !isSilent || now < e.grantEndTime && e.candidateID != candidateID {
 		return false
 	}
-	e.candidateID, e.grantEndTime = candidateID, now+timeout/3
+	e.candidateID, e.grantEndTime = candidateID, now+timeout/3+computeVoteTimeout(syncLatency)
+	e.holdEndTime = cmp.Or(e.holdEndTime, e.grantEndTime)
 	return true
+}
+
+// isAwaitingWinner reports whether another member may have won the pre-vote, and still stores its term. Raft's own timer
+// must then start no election, which would split the vote.
+func (e *electionMonitor) isAwaitingWinner() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.candidateID != e.member.self.Id && time.Since(e.startTime) < min(e.grantEndTime, e.holdEndTime)
 }
 
 func (e *electionMonitor) releasePreVote(candidateID string) {
@@ -111,7 +124,7 @@ func (e *electionMonitor) releasePreVote(candidateID string) {
 }
 
 // handlePreVote refuses a candidate that would lose this member's Raft vote.
-func (e *electionMonitor) handlePreVote(candidateID string, request *raft.RequestPreVoteRequest) (any, error) {
+func (e *electionMonitor) handlePreVote(candidateID string, candidateSyncLatency time.Duration, request *raft.RequestPreVoteRequest) (any, error) {
 	m := e.member
 	if request.Term == withdrawalTerm {
 		e.releasePreVote(candidateID)
@@ -121,7 +134,8 @@ func (e *electionMonitor) handlePreVote(candidateID string, request *raft.Reques
 	if err := m.checkVote(request.Term, request.LastLogTerm, request.LastLogIndex); err != nil {
 		return nil, err
 	}
-	if request.Term <= m.raft.CurrentTerm() || !isLogCurrent || m.raft.State() != raft.Follower || !e.grantPreVote(candidateID) {
+	if request.Term <= m.raft.CurrentTerm() || !isLogCurrent || m.raft.State() != raft.Follower ||
+		!e.grantPreVote(candidateID, max(candidateSyncLatency, m.syncs.getLatency())) {
 		return nil, errEarlyElectionRefused
 	}
 	return &raft.RequestPreVoteResponse{Granted: true}, nil
@@ -146,7 +160,7 @@ func (e *electionMonitor) runChecks() {
 		rankDelay, endTime := time.Duration(1+rank)*electionPollInterval, time.Now().Add(m.options.ElectionTimeout)
 		for delay := rankDelay; timeutil.SleepFor(m.ctx, delay) && time.Now().Before(endTime); {
 			delay = electionPollInterval
-			if m.raft.State() != raft.Follower || !e.grantPreVote(m.self.Id) {
+			if m.raft.State() != raft.Follower || !e.grantPreVote(m.self.Id, m.syncs.getLatency()) {
 				continue
 			}
 			if term := m.raft.CurrentTerm(); !e.collectPreVotes(voters, term+1) || m.raft.CurrentTerm() != term {
@@ -192,7 +206,7 @@ func collectGrants(peers []*wire.Member, missingCount int, timeout time.Duration
 			err := callPeer(peer, false)
 			results <- err
 			<-decided
-			if err == nil && !hasWon {
+			if (err == nil || errors.Is(err, errTimeoutTooShort)) && !hasWon {
 				_ = callPeer(peer, true) // The grant also expires by itself.
 			}
 		}()

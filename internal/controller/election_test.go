@@ -54,7 +54,7 @@ func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {
 	requireGrant := func(elapsed time.Duration, candidateID string, expected bool) {
 		t.Helper()
 		e.startTime = e.startTime.Add(-elapsed)
-		if actual := e.grantPreVote(candidateID); actual != expected {
+		if actual := e.grantPreVote(candidateID, 0); actual != expected {
 			t.Fatalf("grantPreVote(%q)=%t, expected %t", candidateID, actual, expected)
 		}
 	}
@@ -84,9 +84,9 @@ func TestRefusedCandidateReturnsItsGrantsWithoutWaitingForSilentPeers(t *testing
 	hasWon := collectGrants(peers, 2, testTimeout, func(peer *wire.Member, isWithdrawal bool) (err error) {
 		switch {
 		case isWithdrawal:
-			_, err = voter.handlePreVote("first", &raft.RequestPreVoteRequest{Term: withdrawalTerm})
+			_, err = voter.handlePreVote("first", 0, &raft.RequestPreVoteRequest{Term: withdrawalTerm})
 		case peer.Id == "granting":
-			voter.grantPreVote("first")
+			voter.grantPreVote("first", 0)
 			close(hasGranted)
 		case peer.Id == "refusing":
 			<-hasGranted
@@ -99,7 +99,7 @@ func TestRefusedCandidateReturnsItsGrantsWithoutWaitingForSilentPeers(t *testing
 	if hasWon {
 		t.Fatal("the candidate has waited for the silent peer")
 	}
-	waitUntil(t, "the voter grants the next candidate", func() bool { return voter.grantPreVote("second") })
+	waitUntil(t, "the voter grants the next candidate", func() bool { return voter.grantPreVote("second", 0) })
 }
 
 func TestProbesAreAnsweredWhileAStateIsApplied(t *testing.T) {
@@ -146,5 +146,19 @@ func TestLeaderQueryOfAGatewayIsNoEvidence(t *testing.T) {
 		if signalCount := len(elections.hasEvidence); signalCount != expectedCount {
 			t.Errorf("id=%#x: signalCount=%d, expected %d", id, signalCount, expectedCount)
 		}
+	}
+}
+
+func TestGrantCoversSlowDisksAndDelaysOtherElectionsOnlyOnce(t *testing.T) {
+	const syncLatency = 2 * time.Second
+	m := &member{options: Options{ElectionTimeout: time.Millisecond}, self: &wire.Member{Id: "self"}}
+	e := &electionMonitor{member: m, startTime: time.Now(), isLeaderClosed: true}
+	e.grantPreVote("a", syncLatency)
+	if e.startTime = e.startTime.Add(-2 * syncLatency); e.grantPreVote("b", 0) || !e.isAwaitingWinner() {
+		t.Fatal("the grant has ended while its candidate stores its term")
+	}
+	e.startTime = e.startTime.Add(-computeVoteTimeout(syncLatency))
+	if !e.grantPreVote("a", syncLatency) || e.isAwaitingWinner() {
+		t.Fatal("a renewed grant is refused, or delays Raft's own election again")
 	}
 }

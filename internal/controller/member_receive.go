@@ -105,7 +105,7 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
-			return m.elections.handlePreVote(request.SenderId, vote)
+			return m.elections.handlePreVote(request.SenderId, time.Duration(request.SyncLatencyUs)*time.Microsecond, vote)
 		})
 	case wire.PeerCall_PEER_CALL_SUSPEND_ELECTIONS:
 		return decodeAndHandle(request.Body, func(suspension *electionSuspension) (any, error) {

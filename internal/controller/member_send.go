@@ -111,6 +111,9 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 	if err := errors.Join(m.checkRecovered(), m.checkVote(term, lastTerm, lastIndex), m.replication.checkCandidacy(m.options.ElectionTimeout)); err != nil {
 		return err
 	}
+	if call == wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE && m.elections.isAwaitingWinner() {
+		return errAwaitingCandidate
+	}
 	isPreVote := call != wire.PeerCall_PEER_CALL_REQUEST_VOTE
 	if !isPreVote {
 		m.elections.backoff.recordElection(m, term)
