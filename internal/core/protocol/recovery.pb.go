@@ -275,9 +275,11 @@ type IdentifierGap struct {
 	LastShardId uint64                 `protobuf:"varint,1,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	LastCopyId  uint64                 `protobuf:"varint,2,opt,name=last_copy_id,json=lastCopyId,proto3" json:"last_copy_id,omitempty"`
 	// All later ids, terms, incarnations and versions are at least this.
-	FirstNewId    uint64 `protobuf:"varint,3,opt,name=first_new_id,json=firstNewId,proto3" json:"first_new_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstNewId uint64 `protobuf:"varint,3,opt,name=first_new_id,json=firstNewId,proto3" json:"first_new_id,omitempty"`
+	// The nodes that reported to the recovery, or whose loss its operator accepted. Releases before 0.6.0 leave it empty.
+	ConsideredNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=considered_node_ids,json=consideredNodeIds,proto3" json:"considered_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IdentifierGap) Reset() {
@@ -331,6 +333,13 @@ func (x *IdentifierGap) GetFirstNewId() uint64 {
 	return 0
 }
 
+func (x *IdentifierGap) GetConsideredNodeIds() []uint64 {
+	if x != nil {
+		return x.ConsideredNodeIds
+	}
+	return nil
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
@@ -358,13 +367,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x15\n" +
 	"\x06seq_no\x18\x02 \x01(\x04R\x05seqNo\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\"w\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\"\xa7\x01\n" +
 	"\rIdentifierGap\x12\"\n" +
 	"\rlast_shard_id\x18\x01 \x01(\x04R\vlastShardId\x12 \n" +
 	"\flast_copy_id\x18\x02 \x01(\x04R\n" +
 	"lastCopyId\x12 \n" +
 	"\ffirst_new_id\x18\x03 \x01(\x04R\n" +
-	"firstNewIdB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"firstNewId\x12.\n" +
+	"\x13considered_node_ids\x18\x04 \x03(\x04R\x11consideredNodeIdsB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
