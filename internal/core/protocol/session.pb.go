@@ -41,6 +41,8 @@ type ShardChange struct {
 	LogStart []byte `protobuf:"bytes,150,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
 	// The nodes that get a log copy. The leader sets it.
 	LogCopyNodeIds []uint64 `protobuf:"varint,151,rep,packed,name=log_copy_node_ids,json=logCopyNodeIds,proto3" json:"log_copy_node_ids,omitempty"`
+	// The nodes in other racks whose copies make no progress, while the shard needs one of them for its second rack. Needs cluster version 6.
+	StalledNodeIds []uint64 `protobuf:"varint,610,rep,packed,name=stalled_node_ids,json=stalledNodeIds,proto3" json:"stalled_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *ShardChange) GetLogStart() []byte {
 func (x *ShardChange) GetLogCopyNodeIds() []uint64 {
 	if x != nil {
 		return x.LogCopyNodeIds
+	}
+	return nil
+}
+
+func (x *ShardChange) GetStalledNodeIds() []uint64 {
+	if x != nil {
+		return x.StalledNodeIds
 	}
 	return nil
 }
@@ -1215,7 +1224,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\asyncset\x1a\vstate.proto\"\xa5\x02\n" +
+	"\rsession.proto\x12\asyncset\x1a\vstate.proto\"\xd0\x02\n" +
 	"\vShardChange\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -1224,7 +1233,8 @@ const file_session_proto_rawDesc = "" +
 	"\bremovals\x18\x05 \x03(\x04R\bremovals\x12\x1a\n" +
 	"\brebuilds\x18\x06 \x03(\x04R\brebuilds\x12\x1c\n" +
 	"\tlog_start\x18\x96\x01 \x01(\fR\blogStart\x12*\n" +
-	"\x11log_copy_node_ids\x18\x97\x01 \x03(\x04R\x0elogCopyNodeIds\"E\n" +
+	"\x11log_copy_node_ids\x18\x97\x01 \x03(\x04R\x0elogCopyNodeIds\x12)\n" +
+	"\x10stalled_node_ids\x18\xe2\x04 \x03(\x04R\x0estalledNodeIds\"E\n" +
 	"\bAddition\x12\x17\n" +
 	"\acopy_id\x18\x01 \x01(\x04R\x06copyId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xb5\x01\n" +
