@@ -216,6 +216,7 @@ func TestRoutesAuthorizeBeforeTheyReadTheBody(t *testing.T) {
 	for requestLine, name := range map[string]string{
 		"POST /_syncset/standby/scans/_apply": "scanner", "POST /_syncset/standby/other/_apply": "owner", "PUT /_syncset/standby/scans/_metadata": "owner",
 		"GET /_syncset/standby/scans/_metadata": "owner", "POST /_syncset/standby/scans/_promote": "scanner", "DELETE /_syncset/standby/scans/_tail": "scanner",
+		"POST /_syncset/standby/scans/_tail": "scanner", "POST /_syncset/standby/scans/_fence": "scanner",
 	} {
 		connection, err := tls.Dial("tcp", site.GetNodes()[0].HTTPAddress, site.RequireClient().GetTLSConfig())
 		testutil.RequireNoError(t, err)
