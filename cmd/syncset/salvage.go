@@ -42,7 +42,7 @@ func newSalvageCommand() *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "%d routine writes in quarantine were omitted; --include-routine exports them\n", result.OmittedRoutineCount)
 		}
 		if result.UnconfirmedCount > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "%d of those lines have \"_unconfirmed\":true, because no copy knows that their writes were acknowledged; "+
+			fmt.Fprintf(command.ErrOrStderr(), "%d of those lines have \"_unconfirmed\":true, because their writes may never have been acknowledged, or may have been deleted since; "+
 				"syncset import lists them instead of storing them\n", result.UnconfirmedCount)
 		}
 		return nil

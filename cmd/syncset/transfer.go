@@ -35,7 +35,8 @@ func newImportCommand() *cobra.Command {
 		Short: "Store the documents of a JSON Lines file in an index",
 		Long: "Store the documents of a JSON Lines file in an index.\n" +
 			"Each line is a document, or a line of `syncset export`, `salvage` or `changes`. FILE may be gzip-compressed, and - is standard input.\n" +
-			"Repeating an import changes nothing. Rejected lines are reported by number, and make the exit status non-zero.",
+			"Without --keep-existing or --replace-existing, repeating an import undoes no later write.\n" +
+			"Rejected lines are reported by number, and make the exit status non-zero.",
 		Example: "  syncset import --index scans --id-field scan_id --routing-field parcel_id scans.jsonl",
 		Args:    requireOneArgument,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
@@ -84,10 +85,11 @@ func newImportCommand() *cobra.Command {
 	options.AddFlags(flags)
 	flags.StringVar(&options.Fields.ID, "id-field", "", "document field that holds the id, such as scan.id (default: an export line's _id, or a hash of the line)")
 	flags.StringVar(&options.Fields.Routing, "routing-field", "", "document field that holds the routing value (default: an export line's _routing)")
-	flags.BoolVar(&options.KeepsExisting, "keep-existing", false, "store only the missing or deleted documents, whatever their versions; needs the role admin")
+	flags.BoolVar(&options.KeepsExisting, "keep-existing", false, "store only the missing or deleted documents, whatever their versions, but no salvaged line over a later deletion; needs the role admin")
 	flags.BoolVar(&options.ReplacesExisting, "replace-existing", false, "store every document, even over a higher version; needs the role admin")
 	flags.BoolVar(&options.PrefersHigherVersion, "prefer-higher-version", false,
-		"resolve the conflicts of salvaged and restored lines by _version; use it only if clients set the versions, for example to timestamps")
+		"resolve the conflicts of salvaged and restored lines by _version, where clients have set both versions")
+	flags.BoolVar(&options.IncludesUnconfirmed, "include-unconfirmed", false, "also merge the salvaged lines that are marked _unconfirmed; they replace no later write")
 	command.MarkFlagsMutuallyExclusive("keep-existing", "replace-existing", "prefer-higher-version")
 	flags.IntVar(&options.Concurrency, "concurrency", 4, "number of requests in flight")
 	flags.BoolVar(&printsJSON, "json", false, "print the counts as JSON")

@@ -16,7 +16,7 @@ import (
 	"syncset/tests/testcluster"
 )
 
-// TestRecoveryFromMistakes follows "Recover from a mistake" in docs/backup.md, and runs its four scripts.
+// TestRecoveryFromMistakes follows "Recover from a mistake" in docs/backup.md, and runs its three scripts.
 func TestRecoveryFromMistakes(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
@@ -24,8 +24,8 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, procedure, _ := strings.Cut(string(page), "## Recover from a mistake")
 	scripts := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(procedure, -1)
-	if len(scripts) != 4 {
-		t.Fatalf("the procedure has %d scripts, expected 4", len(scripts))
+	if len(scripts) != 3 {
+		t.Fatalf("the procedure has %d scripts, expected 3", len(scripts))
 	}
 	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 3, ControllerCount: 1})
 	deployment, err := os.ReadFile("../../docs/deployment.md")
@@ -77,26 +77,25 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	s.requireStatus(200, "PUT /scans/_settings", `{"index.retention": "90d"}`)
 	s.requireStatus(200, restore, formatRename("scans", "scans-restored"))
 	s.requireStatus(201, "PUT "+laterPath, `{"state": "delivered"}`)
-	runScript(scripts[1][1])
-	requireScans("4")
-
-	for _, key := range []string{"scan-1?routing=P1002", "state-P1002?routing=P1002", "scan-2?routing=P1003"} {
-		s.requireStatus(200, "DELETE /scans/_doc/"+key, "")
-	}
-	runScript(scripts[3][1])
+	s.requireStatus(404, "DELETE /scans/_doc/scan-2?routing=P1003", "")
+	// A late scan stores this state while the higher timestamp is missing.
+	const statePath = "/scans/_doc/state-P1002?routing=P1002"
+	s.requireStatus(201, "PUT "+statePath+"&version_type=external&version=1800000500", `{"state": "collected"}`)
+	// The import lists the lines of the later write and of the deletion, and therefore fails.
+	runScript("if { " + scripts[1][1] + "} >output 2>&1; then exit 1; fi; cat output; grep -q 'rejected lines: 2;' output")
+	s.requireStatus(200, "GET "+statePath, "", `"sorted"`, `"_version":1800001000`)
 	requireScans("3")
 
-	// This is the state that a late scan stores while the higher timestamp is missing.
-	const statePath = "/scans/_doc/state-P1002?routing=P1002"
-	s.requireStatus(200, "PUT "+statePath+"&version_type=force&version=1800000500", `{"state": "collected"}`)
-	s.requireStatus(200, "PUT "+laterPath+"&version_type=external&version=2000", `{"state": "delivered"}`)
-	runScript(scripts[1][1] + scripts[2][1])
-	s.requireStatus(200, "GET "+statePath, "", `"sorted"`, `"_version":1800001000`)
+	for _, key := range []string{"scan-1?routing=P1002", "state-P1002?routing=P1002"} {
+		s.requireStatus(200, "DELETE /scans/_doc/"+key, "")
+	}
+	runScript(scripts[2][1])
+	requireScans("3")
 
 	s.requireStatus(200, "POST "+policyPath+"/_start", "")
 	s.requireStatus(200, "PUT /scans/_settings", `{"index.deletion_protection": true}`)
 	s.requireStatus(200, "DELETE /scans-restored", "")
-	requireScans("4")
+	requireScans("3")
 }
 
 func buildTransferOptions(cluster *testcluster.Cluster, index string) transfer.Options {
@@ -142,10 +141,11 @@ func TestPlainImportOfARestoredIndexKeepsLaterWrites(t *testing.T) {
 		s.requireStatus(200, "PUT /scans/_doc/"+path, `{"state": "delivered"}`)
 	}
 	s.requireStatus(200, "DELETE /scans/_doc/deleted", "")
+	// This is the repair of a wrong timestamp.
 	s.requireStatus(200, "PUT /scans/_doc/timestamp"+force+"1800000001", `{"state": "collected"}`)
 	lines := exportLines(t, cluster, "scans-restored")
-	assertPlainImport(t, cluster, "scans", lines, transfer.ImportResult{Imported: 2, Unchanged: 1, Superseded: 1, Rejected: 3})
-	for id, state := range map[string]string{"lower": "delivered", "multiline": "delivered", "higher": "delivered", "edited": "corrected", "timestamp": "in transit"} {
+	assertPlainImport(t, cluster, "scans", lines, transfer.ImportResult{Imported: 1, Unchanged: 1, Superseded: 1, Rejected: 4})
+	for id, state := range map[string]string{"lower": "delivered", "multiline": "delivered", "higher": "delivered", "edited": "corrected", "timestamp": "collected"} {
 		s.requireStatus(200, "GET /scans/_doc/"+id, "", state)
 	}
 	s.requireStatus(404, "GET /scans/_doc/deleted", "")

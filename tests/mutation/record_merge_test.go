@@ -10,6 +10,7 @@ import (
 const (
 	mergeDecisionSource  = "recordmerge/decide.go"
 	mergeSelectionSource = "recordmerge/selection.go"
+	mergeOptionsSource   = "recordmerge/options.go"
 	mergeOriginSource    = "recordmerge/origin.go"
 )
 
@@ -25,14 +26,25 @@ var mergeMutations = map[string]patch{
 	"ignore removals after the fork":         {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case removedSeqNo <= commonSeqNo || true:"},
 	"store a record that the shard removed":  {mergeDecisionSource, "case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:", "case false:"},
 	"store what a merged copy has purged":    {mergeDecisionSource, " && isOutdatedByMergedCopy(offered, target):", " && false:"},
-	"report no purge of a continued history": {"recordmerge/purges.go", "commonSeqNo >= protocol.FirstWriteSeqNo ||", "false ||"},
+	"report no purge of a continued history": {"recordmerge/purges.go", "check.history) >= protocol.FirstWriteSeqNo ||", "check.history) > 1<<62 ||"},
 	"offer uncommitted entries":              {mergeSelectionSource, "return r.SeqNo <= s.copies[copyIndex].CommittedSeqNo && ", "return "},
 	"let an uncommitted entry hide others":   {mergeSelectionSource, "if c.isCommitted && !other.isCommitted {", "if false {"},
 	"select the highest seq_no of all":       {mergeSelectionSource, " && s.isInLog(c.Record, other.CopyIndex) ||", " ||"},
 	"take equal writes for one":              {mergeSelectionSource, "(conflictSeqNo == 0 || conflictSeqNo > c.SeqNo)", "(conflictSeqNo == 0 || true)"},
 	"omit entries after a loss of data":      {mergeSelectionSource, "other.LastLossTerm == own.LastLossTerm && other.LastLossTerm <= r.Term && ", ""},
 	"take an unreadable record for removed":  {mergeSelectionSource, "other.HasAllRecords && ", ""},
-	"offer what a later copy has removed":    {mergeSelectionSource, " && !s.isRemoved(c.Record, records)", ""},
+	"offer what a damaged copy has purged":   {mergeSelectionSource, "case s.mayBePurged(c.Record, records):", "case false:"},
+	"compare a line's internal version":      {mergeOptionsSource, "case !write.HasMergeOption(protocol.MergeHasExternalVersion) || ", "case "},
+	"compare a stored internal version":      {mergeOptionsSource, " || !current.HasExternalVersion():", ":"},
+	"undo a repaired version":                {mergeOptionsSource, "case write.Version > current.Version && current.VersionFlags&protocol.VersionWasLowered == 0:", "case write.Version > current.Version:"},
+	"forget a repair at the next write":      {mergeOptionsSource, " | current.VersionFlags&protocol.VersionWasLowered", ""},
+	"compare a version with no record":       {mergeOptionsSource, "case d == Conflict && current.IsStored() && write.HasMergeOption(protocol.MergePrefersHigherVersion):", "case d == Conflict && !current.IsStored():\n\t\td = Apply\n\tcase d == Conflict && write.HasMergeOption(protocol.MergePrefersHigherVersion):"},
+	"restore over a later deletion":          {mergeOptionsSource, "case !current.IsLive || offered.seqNo == 0:", "case offered.seqNo == 0:"},
+	"drop a higher tombstone":                {mergeOptionsSource, "case current.IsStored() && write.Version <= current.Version,", "case current.IsStored(),"},
+	"give a raised tombstone an origin":      {mergeOptionsSource, "return raiseTombstone", "return Apply"},
+	"lower a version without the role":       {mergeOptionsSource, " && !write.HasMergeOption(protocol.MergeMayLowerVersion))", " && false)"},
+	"replace despite keep_existing":          {mergeOptionsSource, "isKept := current.IsLive && ", "isKept := false && "},
+	"offer what a later copy has removed":    {mergeSelectionSource, " || s.isRemoved(c.Record, records)", ""},
 }
 
 func TestMergeMutationsAreDetected(t *testing.T) {

@@ -98,7 +98,7 @@ func TestUnprovenWriteIsReportedSalvagedAndDiscarded(t *testing.T) {
 	f.waitForReport(unprovenWarning)
 	f.requireRefusal("rejected", "import", "--index", "scans", outputPath)
 	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/unproven", "")
-	f.requireSuccess("import", "--index", "scans", "--keep-existing", outputPath)
+	f.requireSuccess("import", "--index", "scans", "--include-unconfirmed", outputPath)
 	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/unproven", "")
 
 	f.requireSuccess("discard-quarantine", "--shard-id", "2")

@@ -81,9 +81,9 @@ func TestWriteJustBeforeACrashIsImportedOrNamed(t *testing.T) {
 
 	_, err = f.runOnNode("import", "--index", "scans", path)
 	if unconfirmedCount := bytes.Count(lines, []byte(`"_unconfirmed":true`)); unconfirmedCount > 0 {
-		requireErrorContains(t, err, "--replace-existing", fmt.Sprintf("rejected lines: %d;", unconfirmedCount))
+		requireErrorContains(t, err, "--include-unconfirmed", fmt.Sprintf("rejected lines: %d;", unconfirmedCount))
 		f.requireSources(map[string]string{"last": ""})
-		_, err = f.runOnNode("import", "--index", "scans", "--replace-existing", path)
+		_, err = f.runOnNode("import", "--index", "scans", "--include-unconfirmed", path)
 	}
 	f.RequireNoError(err)
 	f.requireSources(map[string]string{"last": `{"state":"last"}`})

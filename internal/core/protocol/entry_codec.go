@@ -11,6 +11,7 @@ const (
 	entryHasUnloggedResults
 	entryHasOrigin
 	entryHasTimeMark
+	entryHasVersionFlags
 	entryFlagLimit
 )
 
@@ -22,7 +23,7 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup |
 			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget | encodeBool(entry.Gateway != 0)*entryHasGateway |
 			encodeBool(len(entry.UnloggedResults) > 0)*entryHasUnloggedResults | encodeBool(entry.Origin != "")*entryHasOrigin |
-			encodeBool(entry.TimeMark != nil)*entryHasTimeMark
+			encodeBool(entry.TimeMark != nil)*entryHasTimeMark | encodeBool(entry.VersionFlags != 0)*entryHasVersionFlags
 		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
@@ -41,6 +42,9 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		}
 		if entry.TimeMark != nil {
 			buffer = appendTimeMark(buffer, entry.TimeMark)
+		}
+		if entry.VersionFlags != 0 {
+			buffer = append(buffer, byte(entry.VersionFlags))
 		}
 	}
 	return buffer
@@ -85,6 +89,9 @@ func (d *Decoder) readEntries(destination []Entry) []Entry {
 		}
 		if flags&entryHasTimeMark != 0 {
 			entry.TimeMark = d.readTimeMark()
+		}
+		if flags&entryHasVersionFlags != 0 {
+			entry.VersionFlags = VersionFlags(d.readByte(int(VersionFlagLimit)))
 		}
 		destination = append(destination, entry)
 	}

@@ -22,13 +22,38 @@ func (d *Decoder) ReadOrigin() Origin {
 	return Origin(encoded)
 }
 
+// MergeOptions are the boolean options of a merge. Release 0.5.0 ignores them, and decides by the origin alone.
+type MergeOptions uint8
+
+// The values are sent on the wire.
+const (
+	// MergeHasExternalVersion is the result of HasExternalVersion for the offered record.
+	MergeHasExternalVersion MergeOptions = 1 << iota
+	// MergePrefersHigherVersion resolves a conflict by the versions, if both are external.
+	MergePrefersHigherVersion
+	// MergeKeepsExisting replaces no live document.
+	MergeKeepsExisting
+	// MergeMayLowerVersion needs the same role as ConditionForce, because a client can construct any origin.
+	MergeMayLowerVersion
+)
+
 // SetMerge makes w a merge of a record that has version. origin is empty if it is not known.
-//
-// A merge is an external write with an IfPosition that precedes every write. Release 0.4.0 takes that for the last
-// position that it may replace, so it can evaluate a merge without an origin before finalize-upgrade.
+// A merge is an external write whose IfPosition has a term. The bits of that term above the lowest are the MergeOptions.
 func (w *Write) SetMerge(version uint64, origin Origin) {
 	w.Condition, w.Version, w.Origin = ConditionExternal, version, origin
 	w.IfPosition = Position{Term: 1, SeqNo: FirstWriteSeqNo - 1}
+}
+
+// SetMergeOption sets or clears an option of a merge.
+func (w *Write) SetMergeOption(option MergeOptions, isSet bool) {
+	if w.IfPosition.Term &^= uint64(option) << 1; isSet {
+		w.IfPosition.Term |= uint64(option) << 1
+	}
+}
+
+// HasMergeOption reports whether w is a merge with option.
+func (w *Write) HasMergeOption(option MergeOptions) bool {
+	return w.IsMerge() && MergeOptions(w.IfPosition.Term>>1)&option != 0
 }
 
 // IsMerge reports whether package recordmerge decides the write, instead of its version.
@@ -38,5 +63,6 @@ func (w *Write) IsMerge() bool {
 
 // IsFirstVersion reports whether the write can only store version 1 under a key that has no record.
 func (w *Write) IsFirstVersion() bool {
-	return w.Action == ActionIndex && w.IsMerge() && w.Origin == "" && w.Version == 1
+	return w.Action == ActionIndex && w.IsMerge() && w.Origin == "" && w.Version == 1 &&
+		!w.HasMergeOption(MergeHasExternalVersion|MergePrefersHigherVersion)
 }

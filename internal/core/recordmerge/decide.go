@@ -1,7 +1,7 @@
 // Package recordmerge merges records from another history into a shard: those of salvaged copies and of restored indices.
 //
-// A record replaces another only if their lineages prove that it was written later in the same history. Versions and
-// term numbers prove nothing, because each history assigns its own. SelectRecords chooses what to offer from a set of
+// A record replaces another if their lineages prove that it was written later in the same history. Term numbers and internal
+// versions prove nothing, because each history assigns its own; options.go says when external ones do. SelectRecords chooses what to offer from a set of
 // copies, NewOrigin labels each such record, and the primary calls EvaluateWrite. See journal/record-merge.md.
 package recordmerge
 
@@ -22,6 +22,8 @@ const (
 	Apply
 	// Superseded means that the shard has or had the offered record, or a later one of the same history.
 	Superseded
+	// raiseTombstone stores a deletion without its origin, so that the later records of its history still conflict. Only ApplyOptions returns it.
+	raiseTombstone
 )
 
 // Decide compares the record that write offers with current, the latest record of its key in the target shard.
@@ -64,18 +66,19 @@ func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo uint
 
 // EvaluateWrite is document.Evaluate for a write for which IsMerge holds.
 func EvaluateWrite(write *protocol.Write, current *protocol.Document, target *partition.Summary) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
-	return Decide(write, current, target).EvaluateWrite(write, current)
+	return Decide(write, current, target).ApplyOptions(write, current, target).EvaluateWrite(write, current)
 }
 
-// EvaluateWrite returns the result of the merge write, and its entry if d is Apply.
+// EvaluateWrite returns the result of the merge write, and its entry if d stores a record.
 func (d Decision) EvaluateWrite(write *protocol.Write, current *protocol.Document) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
 	result = protocol.WriteResult{Outcome: protocol.OutcomeConflict, Position: current.Position, Version: current.Version}
 	switch d {
-	case Apply:
+	case Apply, raiseTombstone:
 		forced := *write
 		forced.Condition = protocol.ConditionForce
-		result, entry, hasEntry = document.Evaluate(&forced, current, nil)
-		entry.Origin = write.Origin
+		if result, entry, hasEntry = document.Evaluate(&forced, current, nil); d == Apply {
+			entry.Origin = write.Origin
+		}
 	case Superseded:
 		result.Outcome = protocol.OutcomeSuperseded
 	case Conflict:

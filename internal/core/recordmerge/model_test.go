@@ -28,7 +28,10 @@ func (s writeSet) includes(other writeSet) bool { return other&^s == 0 }
 
 type modelEntry struct {
 	protocol.Entry
-	writes writeSet
+	// ownWrite is the write whose content the record has.
+	writes, ownWrite writeSet
+	// isExternal and followsRepair are the truth about the version.
+	isExternal, followsRepair bool
 }
 
 // modelCopy is the whole log of a copy. Its entries are shared with other copies and never modified.
@@ -67,13 +70,22 @@ func (c *modelCopy) getLastTerm() uint64 { return c.entries[len(c.entries)-1].Te
 
 func (c *modelCopy) appendEntry(term uint64, entry protocol.Entry, writes writeSet) {
 	entry.Position = protocol.Position{Term: term, SeqNo: uint64(len(c.entries) + 1)}
-	c.entries = append(slices.Clip(c.entries), modelEntry{entry, writes})
+	c.entries = append(slices.Clip(c.entries), modelEntry{Entry: entry, writes: writes})
 	c.committedCount = len(c.entries)
 }
 
 type offeredLine struct {
-	write  protocol.Write
-	writes writeSet
+	modelEntry
+	write protocol.Write
+}
+
+func newOfferedLine(entry modelEntry, offered protocol.Origin) offeredLine {
+	line := offeredLine{entry, protocol.Write{Key: entry.Key, Source: entry.Source}}
+	if line.write.SetMerge(entry.Version, offered); entry.Operation.IsDeletion() {
+		line.write.Action = protocol.ActionDelete
+	}
+	line.write.SetMergeOption(protocol.MergeMayLowerVersion, true)
+	return line
 }
 
 type model struct {
@@ -86,6 +98,10 @@ type model struct {
 	writeCount    int
 	// unacknowledged has the writes that never committed.
 	unacknowledged writeSet
+	// acceptedWrites were merged by a procedure, which can include unconfirmedLines.
+	acceptedWrites    writeSet
+	unconfirmedLines  []offeredLine
+	mixesVersionTypes bool
 	// lacksIDs gives half of the terms no id.
 	lacksIDs       bool
 	decisionCounts map[Decision]int
@@ -115,11 +131,24 @@ func (m *model) writeAsClient(c *modelCopy) writeSet {
 		write.Condition, write.Version = protocol.ConditionForce, uint64(m.writeCount)
 	}
 	current := c.getRecord(key, len(c.entries))
+	if m.mixesVersionTypes {
+		m.drawVersionedWrite(&write, &current)
+	}
 	_, entry, _ := document.Evaluate(&write, &current, nil)
 	own := writeSet(1) << m.writeCount
 	m.writeCount++
-	c.appendRecord(entry, &current, c.findLastEntry(key, len(c.entries)).writes|own)
+	c.appendWrite(&write, entry, &current, modelEntry{writes: own, ownWrite: own, isExternal: write.Condition.SetsVersion()})
 	return own
+}
+
+// appendWrite logs the entry of write as a primary does. content describes what the write stores.
+func (c *modelCopy) appendWrite(write *protocol.Write, entry protocol.Entry, current *protocol.Document, content modelEntry) {
+	last := c.findLastEntry(entry.Key, len(c.entries))
+	entry.VersionFlags = ComputeVersionFlags(write, current, entry.Version)
+	c.appendRecord(entry, current, last.writes|content.writes)
+	logged := &c.entries[len(c.entries)-1]
+	logged.ownWrite, logged.isExternal = content.ownWrite, content.isExternal
+	logged.followsRepair = current.IsStored() && (last.followsRepair || entry.Version < current.Version)
 }
 
 func (c *modelCopy) appendRecord(entry protocol.Entry, current *protocol.Document, writes writeSet) {
@@ -197,17 +226,17 @@ func (m *model) salvageCopies(sources []modelCopy, hasDamage bool) (file []offer
 		getWrites := func(r *Record) writeSet { return sources[r.CopyIndex].entries[r.SeqNo-1].writes }
 		selected := selector.SelectRecords(records)
 		for _, s := range selected {
+			entry := sources[s.CopyIndex].entries[s.SeqNo-1]
 			if s.Offered == "" {
+				if s.UncommittedOrigin != "" {
+					m.unconfirmedLines = append(m.unconfirmedLines, newOfferedLine(entry, s.UncommittedOrigin))
+				}
 				continue
 			}
-			if getWrites(s.Record)&m.unacknowledged != 0 {
+			if entry.writes&m.unacknowledged&^m.acceptedWrites != 0 {
 				m.Fatalf("merge violated: the record at %v never committed, and is offered", s.Position)
 			}
-			line := offeredLine{protocol.Write{Key: key, Source: s.Source}, getWrites(s.Record)}
-			if line.write.SetMerge(s.Version, s.Offered); !s.IsLive {
-				line.write.Action = protocol.ActionDelete
-			}
-			file = append(file, line)
+			file = append(file, newOfferedLine(entry, s.Offered))
 		}
 		for i := range records {
 			m.checkRecordIsListed(sources, key, getWrites(&records[i]), selected, getWrites)

@@ -33,7 +33,7 @@ func decidePurgeCheck(check origin, target *partition.Summary) Decision {
 		return Conflict // The shard has applied those deletions itself.
 	}
 	isOutdated := func(merged []byte) bool { return check.mayHavePurgedDeletionOf(decodeOrigin(protocol.Origin(merged))) }
-	if commonSeqNo >= protocol.FirstWriteSeqNo || slices.ContainsFunc(target.MergedOrigins, isOutdated) {
+	if countSharedEntries(target.GetLineage(), check.history) >= protocol.FirstWriteSeqNo || slices.ContainsFunc(target.MergedOrigins, isOutdated) {
 		return Superseded
 	}
 	return Conflict
@@ -51,7 +51,11 @@ func (o origin) mayHavePurgedDeletionOf(other origin) bool {
 	if o.purgeHorizon == 0 || other.seqNo == 0 || o.exportID == other.exportID {
 		return false
 	}
-	lastSeqNo := other.history.Last.SeqNo
-	sharedSeqNo := lastSeqNo - lineage.CountMissingEntries(other.history, lastSeqNo, o.history)
+	sharedSeqNo := countSharedEntries(other.history, o.history)
 	return other.seqNo <= sharedSeqNo && sharedSeqNo < o.purgeHorizon
+}
+
+// countSharedEntries is an upper bound: it includes the entries of terms without ids, unless the logs are proven to differ there.
+func countSharedEntries(a, b lineage.Lineage) uint64 {
+	return a.Last.SeqNo - lineage.CountMissingEntries(a, a.Last.SeqNo, b)
 }

@@ -38,8 +38,10 @@ type Selected struct {
 	*Record
 	// Offered is the origin for the record's merge. It is empty if no copy knows that the record's entry has committed.
 	// Such a record must not be merged, because a term that none of the copies has seen may have replaced its entry.
-	// It is also empty if the record has no lineage, and another copy seems to have removed it.
+	// It is also empty if another copy may have removed the record.
 	Offered protocol.Origin
+	// UncommittedOrigin lets an operator merge a record of the first kind anyway, without replacing a later write.
+	UncommittedOrigin protocol.Origin
 }
 
 // Selector chooses the records to offer from a set of copies of one shard.
@@ -83,14 +85,28 @@ func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
 		if isDuplicate || slices.ContainsFunc(candidates, func(other candidate) bool { return s.isOverwritten(c, other) }) {
 			continue
 		}
-		if !c.isCommitted && (s.copies[c.CopyIndex].IsQuarantined || !s.isReplaced(c.Record)) || s.mayBeRemoved(c, records) {
+		switch witness := &s.copies[c.witnessIndex]; {
+		case !c.isCommitted && (witness.IsQuarantined || !s.isReplaced(c.Record)):
+			selected = append(selected, Selected{Record: c.Record, UncommittedOrigin: s.buildUncommittedOrigin(c.Record)})
+		case s.mayBeRemoved(c, records):
 			selected = append(selected, Selected{Record: c.Record})
-		} else if witness := &s.copies[c.witnessIndex]; c.isCommitted && !s.isRemoved(c.Record, records) {
+		case !c.isCommitted || s.isRemoved(c.Record, records):
+		case s.mayBePurged(c.Record, records):
+			selected = append(selected, Selected{Record: c.Record})
+		default:
 			offered := origin{c.SeqNo, witness.History.TruncateAfter(witness.CommittedSeqNo), s.findPurgeHorizon(c.witnessIndex), uint64(s.exportID)}
-			selected = append(selected, Selected{c.Record, offered.encodeOrigin()})
+			selected = append(selected, Selected{Record: c.Record, Offered: offered.encodeOrigin()})
 		}
 	}
 	return selected
+}
+
+// buildUncommittedOrigin returns the unknown origin if the copy of r has truncated its entry.
+func (s *Selector) buildUncommittedOrigin(r *Record) protocol.Origin {
+	if !s.isInLog(r, r.CopyIndex) {
+		return ""
+	}
+	return origin{seqNo: r.SeqNo, history: s.copies[r.CopyIndex].History, exportID: uint64(s.exportID)}.encodeOrigin()
 }
 
 // findPurgeHorizon also asks the other copies of the history, because a log copy has no summary.
@@ -189,6 +205,22 @@ func (s *Selector) mayBeRemoved(c candidate, records []Record) bool {
 	}
 	for copyIndex := range s.copies {
 		if s.copies[copyIndex].History.FindTerm(c.SeqNo).Term == c.Term && s.isRemovedFrom(c.Record, records, copyIndex) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBePurged reports whether a damaged copy that has committed r has purged tombstones which every copy with r has missed.
+// The damaged copy then lacks r either because its block is unreadable, or because one of those tombstones has deleted it.
+func (s *Selector) mayBePurged(r *Record, records []Record) bool {
+	for copyIndex := range s.copies {
+		horizon := s.copies[copyIndex].Summary.PurgeHorizon
+		hasSeenPurges := func(held Record) bool {
+			isCommon := held.CopyIndex == copyIndex || s.comparisons[held.CopyIndex][copyIndex].CommonSeqNo >= horizon
+			return held.Position == r.Position && isCommon && s.copies[held.CopyIndex].CommittedSeqNo >= horizon
+		}
+		if r.IsLive && r.SeqNo < horizon && s.isCommittedIn(r, copyIndex) && !slices.ContainsFunc(records, hasSeenPurges) {
 			return true
 		}
 	}

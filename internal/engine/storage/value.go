@@ -12,7 +12,9 @@ const (
 	flagLive = 1 << iota
 	flagHasRouting
 	flagHasOrigin
-	flagLimit
+	// The protocol.VersionFlags follow.
+	versionFlagShift = iota
+	flagLimit        = byte(protocol.VersionFlagLimit) << versionFlagShift
 
 	// MaxPlainHeaderSize bounds the output of AppendValueHeader for an entry without an origin.
 	MaxPlainHeaderSize = 1 + 3*binary.MaxVarintLen64
@@ -22,7 +24,7 @@ const (
 
 // AppendValueHeader appends the part of a stored value that precedes the entry's source.
 func AppendValueHeader(buffer []byte, entry *protocol.Entry) []byte {
-	var flags byte
+	flags := byte(entry.VersionFlags) << versionFlagShift
 	if !entry.Operation.IsDeletion() {
 		flags |= flagLive
 	}
@@ -47,7 +49,7 @@ func DecodeValue(key protocol.Key, value []byte) (protocol.Document, error) {
 	document := protocol.Document{
 		Key:      key,
 		Position: input.ReadPosition(), Version: input.ReadUvarint(),
-		IsLive: flags&flagLive != 0, HasRouting: flags&flagHasRouting != 0,
+		IsLive: flags&flagLive != 0, HasRouting: flags&flagHasRouting != 0, VersionFlags: protocol.VersionFlags(flags >> versionFlagShift),
 	}
 	if flags&flagHasOrigin != 0 {
 		document.Origin = input.ReadOrigin()

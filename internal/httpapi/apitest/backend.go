@@ -312,6 +312,7 @@ func (s *shard) executeWrite(write *protocol.Write, configuration *protocol.Shar
 		entry.Key, entry.Source = protocol.Key(strings.Clone(string(entry.Key))), bytes.Clone(entry.Source)
 		result.Position, result.CopyCount = entry.Position, uint8(len(configuration.InSync))
 		if s.writeCount++; entry.Operation.HasKey() {
+			entry.VersionFlags = recordmerge.ComputeVersionFlags(write, &current, entry.Version)
 			s.documents[entry.Key] = entry.ToDocument()
 			s.summary.ApplyEntry(&entry)
 		}

@@ -55,7 +55,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	budget.releaseOutputShare()
 	restoredLineage, outputSize := decodeRestoredLineage(requests[0].ReadResult.Lineage, restoredTerm), sumResultSizes(documents)
 	if restoredTerm != 0 {
-		outputSize += len(documents) * len(addRestoredOrigin(nil, restoredLineage, restoredLineage.Last))
+		outputSize += len(documents) * len(addRestoredOrigin(nil, restoredLineage, &protocol.Document{Position: restoredLineage.Last, VersionFlags: protocol.VersionTypeInverted}))
 	}
 	if err := reserveOutput(call, outputSize, 0); err != nil {
 		return err
@@ -65,7 +65,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)
 		call.Output = AppendExportLine(call.Output, &stored)
 		if stored.Term <= restoredTerm && stored.Version > 1 { // Version 1 replaces no later write anyway.
-			call.Output = addRestoredOrigin(call.Output, restoredLineage, stored.Position)
+			call.Output = addRestoredOrigin(call.Output, restoredLineage, &stored)
 		}
 	}
 	call.ContentType = "application/x-ndjson"

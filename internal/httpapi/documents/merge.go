@@ -13,14 +13,43 @@ import (
 
 const (
 	mergeVersionType = "merge"
+	// The values of a line's _version_type.
+	InternalVersionType = "internal"
+	ExternalVersionType = "external"
 	// SupersededErrorType answers a merge if the shard has or had its record, or a later one of the same history.
 	SupersededErrorType = "superseded_record_exception"
 )
 
 // mergeOptions are the parameters of version_type=merge.
 type mergeOptions struct {
-	origin        protocol.Origin
-	storesMissing bool
+	origin protocol.Origin
+	// originVersionType is empty if the size of the version tells whether it is external.
+	originVersionType                                  string
+	storesMissing, prefersHigherVersion, keepsExisting bool
+}
+
+// mergeParameters are the names that mergeOptions.setOption knows.
+var mergeParameters = []string{"origin", "origin_version_type", "store_missing", "prefer_higher_version", "keep_existing"}
+
+// setOption reports whether name is one of mergeParameters, and whether its value is valid.
+func (o *mergeOptions) setOption(name, value string) (isKnown bool, err error) {
+	switch name {
+	case "origin":
+		err = o.parseOrigin(value)
+	case "origin_version_type":
+		if o.originVersionType = value; value != InternalVersionType && value != ExternalVersionType {
+			err = rest.NewArgumentError("[origin_version_type] is [%s], expected [internal] or [external]", value)
+		}
+	case "store_missing":
+		o.storesMissing, err = parseBool(name, value)
+	case "prefer_higher_version":
+		o.prefersHigherVersion, err = parseBool(name, value)
+	case "keep_existing":
+		o.keepsExisting, err = parseBool(name, value)
+	default:
+		return false, nil
+	}
+	return true, err
 }
 
 func (o *mergeOptions) parseOrigin(text string) (err error) {
@@ -34,19 +63,56 @@ func (o *mergeOptions) applyTo(write *protocol.Write, version uint64) {
 	if write.SetMerge(version, o.origin); o.storesMissing {
 		write.Flags |= protocol.FlagStoresMissing
 	}
+	write.SetMergeOption(protocol.MergeHasExternalVersion, IsExternalVersion(o.originVersionType, version))
+	write.SetMergeOption(protocol.MergePrefersHigherVersion, o.prefersHigherVersion)
+	write.SetMergeOption(protocol.MergeKeepsExisting, o.keepsExisting)
 }
 
-// AppendSalvagedLine encodes a document or a tombstone for import. origin is empty if its entry may never have committed.
+// authorizeMerge lets a merge lower a version only for a client that could force it, and logs it like a forced write.
+func (i *item) authorizeMerge(call *rest.Call) {
+	mayLowerVersion := i.write.Origin != "" && (call.Principal == nil || call.Principal.IsAllowed(rest.RoleAdmin, i.indexName))
+	if i.write.SetMergeOption(protocol.MergeMayLowerVersion, mayLowerVersion); mayLowerVersion {
+		call.DescribeChange("first_merged_document", i.indexName+"/"+i.id)
+	}
+}
+
+// IsExternalVersion reports whether a client has set the version of a line. versionType is its _version_type, or empty.
+func IsExternalVersion(versionType string, version uint64) bool {
+	return versionType == ExternalVersionType || versionType == "" && version >= protocol.MinTimestampVersion
+}
+
+// appendVersionType adds the member _version_type, unless the size of the version implies it.
+func appendVersionType(output []byte, stored *protocol.Document) []byte {
+	switch {
+	case stored.VersionFlags&protocol.VersionTypeInverted == 0:
+		return output
+	case stored.HasExternalVersion():
+		return jsonvalue.AppendString(output, `,"_version_type":`, ExternalVersionType)
+	default:
+		return jsonvalue.AppendString(output, `,"_version_type":`, InternalVersionType)
+	}
+}
+
+// AppendSalvagedLine encodes a committed document or tombstone for import.
 func AppendSalvagedLine(output []byte, stored *protocol.Document, origin protocol.Origin) []byte {
+	return append(openSalvagedLine(output, stored, origin), "}\n"...)
+}
+
+// AppendUnconfirmedLine is AppendSalvagedLine for a record that may never have committed, or may have been removed. origin can be empty.
+func AppendUnconfirmedLine(output []byte, stored *protocol.Document, origin protocol.Origin) []byte {
+	return append(openSalvagedLine(output, stored, origin), `,"_unconfirmed":true}`+"\n"...)
+}
+
+func openSalvagedLine(output []byte, stored *protocol.Document, origin protocol.Origin) []byte {
 	if stored.IsLive {
 		output = reopenLine(AppendExportLine(output, stored))
 	} else {
 		output = append(jsonvalue.AppendUint(appendKey(output, stored), `,"_version":`, stored.Version), `,"_deleted":true`...)
 	}
-	if origin == "" {
-		return append(output, `,"_unconfirmed":true}`+"\n"...)
+	if output = appendVersionType(output, stored); origin == "" {
+		return output
 	}
-	return append(recordmerge.AppendOriginText(append(output, `,"_origin":"`...), origin), "\"}\n"...)
+	return append(recordmerge.AppendOriginText(append(output, `,"_origin":"`...), origin), '"')
 }
 
 func reopenLine(output []byte) []byte {
@@ -67,7 +133,7 @@ func decodeRestoredLineage(encoded []byte, restoredTerm uint64) (history lineage
 
 // addRestoredOrigin adds the origin of a restored document to the last line of output. Other programs that read
 // search hits ignore these members.
-func addRestoredOrigin(output []byte, history lineage.Lineage, position protocol.Position) []byte {
-	output = recordmerge.AppendOriginText(append(reopenLine(output), `,"fields":{"_origin":"`...), recordmerge.NewOrigin(history, position.SeqNo))
-	return append(appendPosition(output, `"},"_seq_no":`, position), "}\n"...)
+func addRestoredOrigin(output []byte, history lineage.Lineage, stored *protocol.Document) []byte {
+	output = recordmerge.AppendOriginText(append(reopenLine(output), `,"fields":{"_origin":"`...), recordmerge.NewOrigin(history, stored.SeqNo))
+	return append(appendPosition(appendVersionType(append(output, '"'), stored), `},"_seq_no":`, stored.Position), "}\n"...)
 }

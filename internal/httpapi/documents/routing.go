@@ -175,6 +175,9 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 	if i.write.Condition == protocol.ConditionForce && call.Principal != nil && !call.Principal.IsAllowed(rest.RoleAdmin, i.indexName) {
 		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.getRequestedName())
 	}
+	if i.write.IsMerge() {
+		i.authorizeMerge(call)
+	}
 	isExternallyVersioned := i.write.Action == protocol.ActionIndex && i.write.Condition.IsExternal() && i.write.Origin == ""
 	if hasRole || call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
 		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned && !i.write.IsFirstVersion()) {

@@ -52,10 +52,6 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 		err = o.ifSeqNo.parseText(name, value)
 	case "if_primary_term":
 		err = o.ifPrimaryTerm.parseText(name, value)
-	case "origin":
-		err = o.merge.parseOrigin(value)
-	case "store_missing":
-		o.merge.storesMissing, err = parseBool(name, value)
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":
@@ -69,7 +65,7 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 	case "require_alias":
 		o.requiresAlias, err = parseBool(name, cmp.Or(value, "true"))
 	default:
-		return false, nil
+		return o.merge.setOption(name, value)
 	}
 	return true, err
 }
@@ -142,7 +138,7 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	hasVersion, hasPosition := isExternal || options.version.isSet, options.ifSeqNo.isSet || options.ifPrimaryTerm.value != 0
 	switch {
 	case options.merge != mergeOptions{} && options.versionType != mergeVersionType:
-		return rest.NewValidationError("[origin] and [store_missing] require [version_type] to be [merge]")
+		return rest.NewValidationError("the parameters %v require [version_type] to be [merge]", mergeParameters)
 	case !hasVersion && !hasPosition:
 	case write.Action == protocol.ActionCreate && options.versionType == "force" && options.version.isSet && !hasPosition:
 		write.Condition, write.Version = protocol.ConditionForce, options.version.value

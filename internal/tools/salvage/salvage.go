@@ -84,11 +84,13 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 	selector, buffered := recordmerge.NewSelector(s.copies), bufio.NewWriter(output)
 	err = s.visitKeys(func(records []recordmerge.Record) {
 		for _, selected := range selector.SelectRecords(records) {
-			s.value = documents.AppendSalvagedLine(s.value[:0], &selected.Document, selected.Offered)
-			_, _ = buffered.Write(s.value) // Flush returns the error.
-			if result.DocumentCount++; selected.Offered == "" {
+			if result.DocumentCount++; selected.Offered != "" {
+				s.value = documents.AppendSalvagedLine(s.value[:0], &selected.Document, selected.Offered)
+			} else {
+				s.value = documents.AppendUnconfirmedLine(s.value[:0], &selected.Document, selected.UncommittedOrigin)
 				result.UnconfirmedCount++
 			}
+			_, _ = buffered.Write(s.value) // Flush returns the error.
 		}
 	})
 	return result, errors.Join(err, buffered.Flush())
@@ -102,7 +104,10 @@ func (s *sorter) addRecord(stored *protocol.Document) {
 	for _, number := range []uint64{uint64(len(s.copies)), stored.Term, stored.SeqNo} {
 		s.key = binary.BigEndian.AppendUint64(s.key, number)
 	}
-	entry := protocol.Entry{Operation: protocol.OperationDelete, Position: stored.Position, HasRouting: stored.HasRouting, Version: stored.Version, Origin: stored.Origin}
+	entry := protocol.Entry{
+		Operation: protocol.OperationDelete, Position: stored.Position, HasRouting: stored.HasRouting,
+		Version: stored.Version, VersionFlags: stored.VersionFlags, Origin: stored.Origin,
+	}
 	if stored.IsLive {
 		entry.Operation = protocol.OperationCreate
 	}

@@ -215,7 +215,8 @@ func TestOutdatedCopyRevivesNothingThatAnIntactCopyHasPurged(t *testing.T) {
 	for _, path := range paths {
 		requireNoError(t, os.Remove(path))
 	}
-	assertRecords(t, "+a +b", outdated, latest)
+	// Without its tables, the latest copy cannot show which of the two documents its purge has removed.
+	assertRecords(t, "+a? +b?", outdated, latest)
 }
 
 func TestLineageEndsAtAGapThatCanHideATerm(t *testing.T) {

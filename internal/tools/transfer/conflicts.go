@@ -1,29 +1,28 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/tools/client"
 )
 
-// minTimestampVersion is below the current Unix time in seconds, and above any plausible count of a document's writes.
-// The export lines of two indices can be ordered by such versions.
-const minTimestampVersion = 1 << 30
-
-// classifyConflicts reads the stored documents, so that no line with other content is dropped silently. It returns the
-// merges that are to be sent again as writes with an external version.
-func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) (resent []record, err error) {
+// classifyConflicts counts or rejects the lines that the primary has not stored, and writes nothing. It reads the
+// stored documents, so that no line with other content is dropped silently.
+func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) (err error) {
 	var documents []gjson.Result
 	fetchDocuments := func(records []record) error {
 		body := []byte(`{"docs":[`)
 		for _, r := range records {
-			body = append(r.appendIdentity(jsonvalue.AppendSeparator(body)), '}')
+			body = append(jsonvalue.AppendString(r.appendIdentity(jsonvalue.AppendSeparator(body)), `,"_index":`, m.getTargetIndex(&r)), '}')
 		}
 		items, err := m.fetchItems(ctx, "/_mget", append(body, "]}"...), "docs", len(records))
 		for _, stored := range items {
@@ -43,11 +42,10 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) (r
 	}
 	// The stored documents can exceed the limit of one result, whatever the size of the lines.
 	if status := client.GetStatusCode(err); len(conflicts) > 1 && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge) {
-		if resent, err = m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
-			return nil, err
+		if err = m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
+			return err
 		}
-		others, err := m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
-		return append(resent, others...), err
+		return m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
 	}
 	if client.GetStatusCode(err) == http.StatusForbidden { // The role create allows no read.
 		for _, r := range conflicts {
@@ -57,60 +55,60 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) (r
 				m.incrementCounter(&m.result.Kept)
 			}
 		}
-		return nil, nil
+		return nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("compare with the stored documents: %w", err)
+		return fmt.Errorf("compare with the stored documents: %w", err)
 	}
 	for i, stored := range documents {
-		switch r := &conflicts[i]; {
-		case r.isMerge && m.isOrderedByVersion(r, stored):
-			r.isMerge = false
-			resent = append(resent, *r)
-		case r.isMerge && r.kind == kindSalvaged:
-			m.classifySalvaged(r, stored)
-		default:
-			if err := m.classifyConflict(ctx, r, stored); err != nil {
-				return nil, err
-			}
+		if r := &conflicts[i]; r.kind == kindSalvaged || r.kind == kindRestored {
+			m.classifyMerge(r, stored)
+		} else if err := m.classifyConflict(ctx, r, stored); err != nil {
+			return err
 		}
 	}
-	return resent, nil
+	return nil
 }
 
-// isOrderedByVersion reports whether the versions decide about a merge that the primary has not applied.
-// stored is the _mget result of the record's key.
-func (m *importer) isOrderedByVersion(r *record, stored gjson.Result) bool {
-	if r.kind != kindRestored {
-		return r.kind == kindSalvaged && m.options.PrefersHigherVersion && !r.isSuperseded
-	}
-	// A later write to the original index may be a late one, which was accepted because the restored record had expired.
-	storedVersion := stored.Get("_version").Uint()
-	isEditedLine := r.isSuperseded && stored.Get("_seq_no").Uint() == r.seqNo
-	return stored.Get("found").Bool() && storedVersion < r.version && (m.options.PrefersHigherVersion || storedVersion >= minTimestampVersion || isEditedLine)
+func (m *importer) getTargetIndex(r *record) string {
+	return cmp.Or(r.targetIndex, m.options.Index)
 }
 
-func (m *importer) classifySalvaged(r *record, stored gjson.Result) {
+// classifyMerge takes the _mget result of the key of a salvaged or restored line. That result hides tombstones, so
+// only the primary's answer shows that a deletion is not needed.
+func (m *importer) classifyMerge(r *record, stored gjson.Result) {
 	const remedy = "to store the line instead, import it alone with --replace-existing"
-	switch isFound := stored.Get("found").Bool(); {
-	case !isFound && r.isDeletion, haveSameTokens(stored.Get("_source").Raw, r.source) && stored.Get("_version").Uint() >= r.version:
+	isFound, storedVersion := stored.Get("found").Bool(), stored.Get("_version").Uint()
+	switch {
+	case isFound && m.options.KeepsExisting:
+		m.incrementCounter(&m.result.Kept)
+	case !isFound && r.isDeletion && r.isSuperseded, haveSameTokens(stored.Get("_source").Raw, r.source) && storedVersion >= r.version:
 		m.incrementCounter(&m.result.Unchanged)
-	case r.isSuperseded:
+	case r.isSuperseded && (r.kind == kindSalvaged || isFound && storedVersion > r.version):
 		m.incrementCounter(&m.result.Superseded)
+	case !isFound && r.isDeletion:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q has no document, but no tombstone with this deletion's _version either, so a late write could create it; "+
+			"to store the tombstone, repeat the import with --prefer-higher-version", r.id))
+	case !isFound && r.kind == kindRestored:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))
 	case !isFound:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted, or may have been deleted or have expired, in the index or in a later copy that was imported; %s", r.id, remedy))
+	case m.options.PrefersHigherVersion || r.kind == kindRestored:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q has a conflicting write with _version %d, which is kept, because the versions do not show which is newer; %s", r.id, storedVersion, remedy))
 	default:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q has a conflicting write with _version %d, which is kept; %s; "+
-			"if clients set the versions, repeat the import with --prefer-higher-version", r.id, stored.Get("_version").Uint(), remedy))
+			"if clients set the versions, repeat the import with --prefer-higher-version", r.id, storedVersion, remedy))
 	}
 }
 
-// classifyConflict takes the _mget result of the record's key.
+// classifyConflict takes the _mget result of the key of a plain line or of a change.
 func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson.Result) error {
 	storedVersion := stored.Get("_version").Uint()
 	isSuperseded, isUnchanged := r.hasVersion && storedVersion > r.version, haveSameTokens(stored.Get("_source").Raw, r.source)
-	isFromSnapshot, otherHistory := r.kind == kindRestored, ""
-	if isSuperseded && !isUnchanged && storedVersion < minTimestampVersion && (r.kind == kindPlain || r.kind == kindChange) {
+	// Such a line does not say who has set its version, so only the option and the size of a timestamp do.
+	isOrderedByVersion := r.kind == kindPlain && r.hasVersion && m.options.PrefersHigherVersion
+	isInDoubt, otherHistory := isSuperseded && !isUnchanged && !isOrderedByVersion && storedVersion < protocol.MinTimestampVersion, ""
+	if isInDoubt {
 		var err error
 		if otherHistory, err = m.describeOtherHistory(ctx, r, stored.Get("_primary_term").Uint()); err != nil {
 			return err
@@ -119,12 +117,10 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 	switch isFound := stored.Get("found").Bool(); {
 	case !isFound && r.isDeletion:
 		m.incrementCounter(&m.result.Unchanged)
-	case r.kind == kindChange && (!isFound || otherHistory == "" && isSuperseded && !isUnchanged && storedVersion < minTimestampVersion):
+	case r.kind == kindChange && (!isFound || otherHistory == "" && isInDoubt):
 		m.deferChange(r)
-	case !isFound && r.kind == kindSalvaged: // The deletion has the same or a higher version.
+	case !isFound && (isOrderedByVersion || r.version >= protocol.MinTimestampVersion):
 		m.incrementCounter(&m.result.Superseded)
-	case !isFound && isFromSnapshot:
-		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))
 	case !isFound:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted at the same or a higher version; to restore it, import an export line with a higher _version", r.id))
 	case otherHistory != "":
@@ -134,9 +130,6 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 		m.incrementCounter(&m.result.Superseded)
 	case isUnchanged:
 		m.incrementCounter(&m.result.Unchanged)
-	case isFromSnapshot:
-		m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which may have been written after the snapshot and is kept; "+
-			"if the line is newer, import it with --replace-existing", r.id, storedVersion))
 	default:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q already holds a different document, which is kept", r.id))
 	}
@@ -146,20 +139,23 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 // describeOtherHistory returns why the record's version may not be comparable with that of the stored document,
 // which has storedTerm, or "" if no reason is known.
 func (m *importer) describeOtherHistory(ctx context.Context, r *record, storedTerm uint64) (string, error) {
-	if r.index != "" && r.index != m.options.Index {
+	if r.index != "" && r.index != m.options.Index && r.index != r.targetIndex {
 		return fmt.Sprintf("this line is from the index %q", r.index), nil
 	}
-	m.restoredTermOnce.Do(func() { m.restoredTerm, m.restoredTermError = m.fetchRestoredTerm(ctx) })
-	if m.restoredTerm != 0 && storedTerm <= m.restoredTerm {
+	restoredTerm, err := m.fetchRestoredTerm(ctx, m.getTargetIndex(r))
+	if restoredTerm != 0 && storedTerm <= restoredTerm {
 		return "that document is from a snapshot, whereas this line may be from a recreated index", nil
 	}
-	return "", m.restoredTermError
+	return "", err
 }
 
 // fetchRestoredTerm returns the result of State.GetRestoredTerm, or 0 from a node of an earlier release.
-func (m *importer) fetchRestoredTerm(ctx context.Context) (term uint64, err error) {
+func (m *importer) fetchRestoredTerm(ctx context.Context, index string) (term uint64, err error) {
+	if cached, isCached := m.restoredTerms.Load(index); isCached {
+		return cached.(uint64), nil
+	}
 	err = m.retryOperation(ctx, func() error {
-		response, err := m.sendRequest(ctx, http.MethodHead, "/_syncset/export/"+m.escapedIndex, nil)
+		response, err := m.sendRequest(ctx, http.MethodHead, "/_syncset/export/"+url.PathEscape(index), nil)
 		if err == nil {
 			term = gjson.Parse(response.Header.Get("X-Syncset-Restored-Term")).Uint()
 		}
@@ -169,5 +165,6 @@ func (m *importer) fetchRestoredTerm(ctx context.Context) (term uint64, err erro
 	if status := client.GetStatusCode(err); err != nil && status != http.StatusBadRequest && status != http.StatusMethodNotAllowed {
 		return 0, fmt.Errorf("check whether the index was restored: %w", err)
 	}
+	m.restoredTerms.Store(index, term)
 	return term, nil
 }

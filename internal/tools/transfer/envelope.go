@@ -9,11 +9,12 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/recordmerge"
+	"syncset/internal/httpapi/documents"
 )
 
 // envelope has the members of a line that `syncset export`, `salvage` or `changes` wrote, or of a search hit.
 type envelope struct {
-	id, routing, version, source, sourceText, origin gjson.Result
+	id, routing, version, versionType, source, sourceText, origin gjson.Result
 	// salvagedDeletion is _deleted, and changedDeletion is deleted.
 	salvagedDeletion, changedDeletion gjson.Result
 	unknownName                       string
@@ -31,7 +32,7 @@ func (e *envelope) readMember(name string, value gjson.Result, parsed *record) {
 			e.routing = nested
 		}
 		if origin := value.Get("_origin"); origin.Exists() || value.Get("_restored_from").Exists() {
-			e.origin, parsed.kind = origin, kindRestored
+			e.origin, e.versionType, parsed.kind = origin, value.Get("_version_type"), kindRestored
 		}
 	case "_origin":
 		e.origin, parsed.kind = value, kindSalvaged
@@ -50,6 +51,8 @@ func (e *envelope) readMember(name string, value gjson.Result, parsed *record) {
 	case "_primary_term", "_type", "_score", "_ignored", "found", "sort": // A hit or a get result has these.
 	case "_version":
 		e.version = value
+	case "_version_type":
+		e.versionType = value
 	case "_deleted":
 		e.salvagedDeletion = value
 	case "deleted":
@@ -111,6 +114,9 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 			return parsed, fmt.Errorf(`field "_origin": %w`, err)
 		}
 		parsed.origin = e.origin.Str
+	}
+	if parsed.versionType = e.versionType.Str; e.versionType.Exists() && parsed.versionType != documents.InternalVersionType && parsed.versionType != documents.ExternalVersionType {
+		return parsed, fmt.Errorf(`field "_version_type" is %.40s, expected "internal" or "external"`, e.versionType.Raw)
 	}
 	parsed.source = e.source.Raw
 	if e.sourceText.Type != gjson.Null {

@@ -12,6 +12,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+
+	"syncset/internal/core/protocol"
 )
 
 // A batch ends at either limit. Each worker has one batch in flight and one being filled.
@@ -28,10 +30,14 @@ type ImportOptions struct {
 	Options
 	Fields Fields
 	// KeepsExisting and ReplacesExisting are for input from another history, whose versions cannot be compared with
-	// the stored ones. With either, a line keeps its version, and is stored over a tombstone.
+	// the stored ones. With either, a line keeps its version, and is stored over a tombstone. With KeepsExisting, a
+	// salvaged line replaces only a tombstone that precedes it.
 	KeepsExisting, ReplacesExisting bool
-	// PrefersHigherVersion resolves the conflicts of salvaged and restored lines by their versions.
+	// PrefersHigherVersion resolves the conflicts of salvaged and restored lines by their versions, if clients have set both.
+	// A plain line then counts as superseded by any tombstone or higher version.
 	PrefersHigherVersion bool
+	// IncludesUnconfirmed merges the salvaged lines that may never have been acknowledged, like any other.
+	IncludesUnconfirmed bool
 	// Concurrency is the number of requests in flight.
 	Concurrency int
 	// InputSize is the input's size in bytes for the progress bar, or zero if it is unknown.
@@ -63,13 +69,11 @@ type importer struct {
 	changeOrder      changeOrder
 	unappliedChanges []unappliedChange
 	// purgeChecks belongs to dispatchLines. It has a record for each result of recordmerge.NewPurgeCheck.
-	purgeChecks []record
+	purgeChecks map[protocol.Origin]record
 	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
 	lacksWriteRole atomic.Bool
-	// restoredTermOnce guards the results of fetchRestoredTerm, which few imports need.
-	restoredTermOnce  sync.Once
-	restoredTerm      uint64
-	restoredTermError error
+	// restoredTerms maps the name of an index to the result of fetchRestoredTerm, which few imports need.
+	restoredTerms sync.Map
 }
 
 // Import stores the documents of input. Every write sets its version, so repeating an import changes
@@ -83,7 +87,7 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 		return ImportResult{}, err
 	}
 	defer opened.client.Close()
-	m := &importer{session: opened, options: options, changeOrder: changeOrder{}}
+	m := &importer{session: opened, options: options, changeOrder: changeOrder{}, purgeChecks: map[protocol.Origin]record{}}
 	m.requestSize.timeout = cmp.Or(options.Client.Timeout, attemptTimeout)
 	bar := newProgressBar(options.Progress, options.InputSize, progressbar.OptionShowBytes(true))
 	defer bar.Close()
@@ -180,9 +184,10 @@ func (m *importer) prepareRecord(r, previous *record) error {
 		// `syncset salvage` writes consecutive lines for a key that two histories changed. No option chooses between them.
 		return fmt.Errorf("id %q has a conflicting write on line %d; import the line that you prefer without the other, with --replace-existing", r.id, previous.lineNumber)
 	case isForced:
-	case r.isUnconfirmed:
-		return fmt.Errorf("id %q has a write that no salvaged copy knows to be acknowledged, and that a later primary may have discarded; "+
-			"to store it, import this line alone with --replace-existing", r.id)
+		r.isMerge = m.options.KeepsExisting && r.kind == kindSalvaged
+	case r.isUnconfirmed && !m.options.IncludesUnconfirmed:
+		return fmt.Errorf("id %q has a write that may never have been acknowledged, or may have been deleted since; "+
+			"to store it unless the index has a later write, import this line with --include-unconfirmed", r.id)
 	case r.kind == kindChange:
 		return m.changeOrder.checkLine(r)
 	default:

@@ -257,3 +257,20 @@ func TestImportAddsNoUnsentLinesToARetry(t *testing.T) {
 		t.Errorf("requests are %q, result is %+v and error is %v, expected %q and %d imported lines", actual, m.result, err, expected, len(records))
 	}
 }
+
+func TestConflictsAreComparedInTheWriteIndexOfAnAlias(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusOK, "PUT /scans-1", `{"aliases":{"scans":{}}}`)
+	server.RequireStatus(http.StatusOK, "PUT /scans-2", `{"aliases":{"scans":{"is_write_index":true}}}`)
+	const input = `{"_id":"1","_version":2,"_source":{}}` + "\n" + `{"_id":"2","_source":{},"_source_text":"{\n}"}` + "\n"
+	assertImportResult(t, server.URL, input, ImportResult{Imported: 2})
+	assertImportResult(t, server.URL, input+`{"_id":"1","_version":1,"_source":{"n":1}}`, ImportResult{Unchanged: 2, Superseded: 1})
+}
+
+func TestDeletionSupersedesALineWithAnExternalVersion(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusNotFound, "DELETE /scans/_doc/1?version_type=external&version=1800000001", "")
+	assertImportResult(t, server.URL, `{"_id":"1","_version":1800000000,"_source":{}}`, ImportResult{Superseded: 1})
+	assertImportResult(t, server.URL, `{"_id":"1","_version":5,"_source":{}}`, ImportResult{Rejected: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, `{"_id":"1","_version":5,"_source":{}}`, ImportResult{Superseded: 1})
+}

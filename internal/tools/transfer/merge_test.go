@@ -218,3 +218,90 @@ func TestPurgedDeletionIsReportedInEitherOrder(t *testing.T) {
 		t.Errorf("result is %+v and error is %v, expected an unchanged line and the purged deletions", result, err)
 	}
 }
+
+// formatVersionedLine is formatSalvagedLine for a version of a known type.
+func formatVersionedLine(seqNo uint64, id string, version uint64, isExternal bool, source string) string {
+	term := protocol.LineageElement{Position: protocol.Position{Term: 1, SeqNo: 1}, ID: protocol.TermID{1}}
+	stored := protocol.Document{Key: protocol.NewKey("", id), Version: version, VersionFlags: protocol.NewVersionFlags(version, isExternal), IsLive: source != "", Source: []byte(source)}
+	return string(documents.AppendSalvagedLine(nil, &stored, recordmerge.NewOrigin(lineage.New(term, protocol.Position{Term: 1, SeqNo: seqNo}), seqNo)))
+}
+
+func TestOnlyVersionsThatClientsHaveSetAreCompared(t *testing.T) {
+	const timestamp, external = 1_800_000_000, "PUT /scans/_doc/1?version_type=external&version="
+	for name, test := range map[string]struct {
+		requests   []string
+		version    uint64
+		isExternal bool
+		expected   ImportResult
+	}{
+		"two counters":           {[]string{"PUT /scans/_doc/1", "PUT /scans/_doc/1"}, 3, false, ImportResult{Rejected: 1}},
+		"a lower counter":        {[]string{"PUT /scans/_doc/1", "PUT /scans/_doc/1"}, 1, false, ImportResult{Rejected: 1}},
+		"small external":         {[]string{external + "5"}, 9, true, ImportResult{Imported: 1}},
+		"incremented in a line":  {[]string{external + "1800000001"}, timestamp + 2, false, ImportResult{Rejected: 1}},
+		"incremented by a write": {[]string{external + "1800000000", "PUT /scans/_doc/1"}, timestamp + 9, true, ImportResult{Rejected: 1}},
+		"repaired": {
+			[]string{external + "4000000000", "PUT /scans/_doc/1?version_type=force&version=1800000000", external + "1800000001"}, 4_000_000_001, true, ImportResult{Rejected: 1},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+			for i, request := range test.requests {
+				server.RequireStatus(map[bool]int{true: http.StatusCreated, false: http.StatusOK}[i == 0], request, `{"n":0}`)
+			}
+			assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, formatVersionedLine(2, "1", test.version, test.isExternal, `{"n":1}`), test.expected)
+			assertSource(t, server, "1", fmt.Sprintf(`{"n":%d}`, test.expected.Imported))
+		})
+	}
+}
+
+func TestHigherTombstoneIsListedAndThenStored(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusNotFound, "DELETE /scans/_doc/1?version_type=external&version=5", "")
+	assertImportResult(t, server.URL, formatVersionedLine(2, "1", 5, true, ""), ImportResult{Unchanged: 1})
+	deletion := formatVersionedLine(3, "1", 9, true, "")
+	assertImportResult(t, server.URL, deletion, ImportResult{Rejected: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, deletion, ImportResult{Imported: 1})
+	server.RequireStatus(http.StatusConflict, "PUT /scans/_doc/1?version_type=external&version=7", "{}")
+	// The shard's own deletion still conflicts with the later records of the line's history.
+	assertImportResult(t, server.URL, formatVersionedLine(4, "1", 10, false, "{}"), ImportResult{Rejected: 1})
+}
+
+func TestUnconfirmedLineReplacesNoLaterRecord(t *testing.T) {
+	unconfirmed := strings.ReplaceAll(formatSalvagedLine(1, 4, "deleted", 2, "{}")+formatSalvagedLine(1, 5, "earlier", 2, "{}"), "}\n", `,"_unconfirmed":true}`+"\n")
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	assertImportResult(t, server.URL, formatSalvagedLine(1, 2, "deleted", 1, "{}")+formatSalvagedLine(1, 3, "earlier", 1, `{"n":1}`), ImportResult{Imported: 2})
+	server.RequireStatus(http.StatusOK, "DELETE /scans/_doc/deleted", "")
+	assertImportWithOptions(t, server.URL, ImportOptions{KeepsExisting: true}, unconfirmed, ImportResult{Kept: 1, Rejected: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{IncludesUnconfirmed: true}, unconfirmed, ImportResult{Imported: 1, Rejected: 1})
+	assertSource(t, server, "earlier", "{}")
+	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/deleted", "")
+}
+
+// writer has the role write on every index.
+type writer struct{ creator }
+
+func (writer) IsAllowed(role rest.Role, _ string) bool { return role != rest.RoleAdmin }
+
+func TestRoleWriteLowersNoVersion(t *testing.T) {
+	backend := apitest.NewBackend()
+	server := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	restricted := apitest.StartServer(t, httpapi.Options{Backend: backend, Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
+		return writer{}, nil
+	}})
+	assertImportResult(t, server.URL, formatSalvagedLine(1, 2, "1", 8, "{}"), ImportResult{Imported: 1})
+	assertImportResult(t, restricted.URL, formatSalvagedLine(1, 3, "1", 9, "{}"), ImportResult{Imported: 1})
+	lowering := formatSalvagedLine(1, 4, "1", 2, `{"n":1}`)
+	assertImportResult(t, restricted.URL, lowering, ImportResult{Rejected: 1})
+	assertImportResult(t, server.URL, lowering, ImportResult{Imported: 1})
+}
+
+func TestPurgeCheckDoesNotDependOnItsLine(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusOK, "PUT /scans", `{"settings": {"number_of_shards": 1, "version_time_unit": "1ms"}}`)
+	assertImportResult(t, server.URL, formatCopy(3, 0, "kept", "deleted"), ImportResult{Imported: 2})
+	refused := strings.Replace(formatCopy(9, 4, "kept"), `"_version":1`, `"_version":9000000000000`, 1)
+	result, err := Import(t.Context(), ImportOptions{Options: buildOptions(server.URL), Concurrency: 1, OnRejected: func(int, error) {}}, strings.NewReader(refused))
+	if !errors.Is(err, ErrPurgedDeletions) || result != (ImportResult{Rejected: 1}) {
+		t.Errorf("result is %+v and error is %v, expected a rejected line and the purged deletions", result, err)
+	}
+}

@@ -4,45 +4,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"net/http"
+	"strings"
 
 	"syncset/internal/core/recordmerge"
 	"syncset/internal/httpapi/documents"
 	"syncset/internal/tools/client"
 )
 
-// maxPurgeCheckCount exceeds the number of copies that the files of one import come from.
-const maxPurgeCheckCount = 64
-
 // ErrPurgedDeletions ends an import that has processed all lines.
 var ErrPurgedDeletions = errors.New("all lines were processed, but deleted documents may remain in the index")
 
-// addPurgeCheck keeps one line of each salvaged copy that has purged tombstones. The check repeats that line's merge
-// with another origin, so it changes nothing in a cluster that ignores origins.
+// addPurgeCheck keeps a check for each salvaged copy that has purged tombstones. It has only the key of a line, which
+// selects the shard, so that it is not refused for that line's source or version.
 func (m *importer) addPurgeCheck(r record) {
-	if !r.isMerge || r.kind != kindSalvaged || r.origin == "" || len(m.purgeChecks) == maxPurgeCheckCount {
+	if !r.isMerge || r.kind != kindSalvaged || r.origin == "" {
 		return
 	}
 	offered, _ := recordmerge.ParseOriginText(r.origin) // parseLine has validated it.
-	r.origin = string(recordmerge.AppendOriginText(nil, recordmerge.NewPurgeCheck(offered)))
-	if r.origin != "" && !slices.ContainsFunc(m.purgeChecks, func(check record) bool { return check.origin == r.origin }) {
-		m.purgeChecks = append(m.purgeChecks, r)
+	check := recordmerge.NewPurgeCheck(offered)
+	if _, isKnown := m.purgeChecks[check]; check != "" && !isKnown {
+		m.purgeChecks[check] = record{
+			lineNumber: r.lineNumber, kind: kindSalvaged, id: strings.Clone(r.id), routing: strings.Clone(r.routing),
+			origin: string(recordmerge.AppendOriginText(nil, check)), isDeletion: true, isMerge: true,
+		}
 	}
 }
 
 // sendPurgeChecks returns ErrPurgedDeletions if a shard may hold documents that a salvaged copy has deleted without leaving a line.
 func (m *importer) sendPurgeChecks(ctx context.Context) error {
 	for _, check := range m.purgeChecks {
-		send := m.sendSingle
-		if check.fitsInBulk() {
-			send = m.sendBulk
-		}
 		var result error
 		err := m.retryOperation(ctx, func() error {
-			results, err := send(ctx, []record{check})
+			results, err := m.sendBulk(ctx, []record{check})
 			if err != nil {
 				return err
-			} else if result = results[0]; result != nil && isTransient(result) {
+			} else if result = results[0]; result != nil && client.GetStatusCode(result) != http.StatusConflict {
 				return result
 			}
 			return nil

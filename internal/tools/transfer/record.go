@@ -39,16 +39,18 @@ type record struct {
 	id, routing, index string
 	source             string
 	version, seqNo     uint64
-	// origin is the text of the line's _origin, or empty.
-	origin     string
-	hasVersion bool
+	// origin and versionType are the line's _origin and _version_type, or empty.
+	origin, versionType string
+	hasVersion          bool
 	// isDeletion is set for a tombstone, which has no source.
 	isDeletion bool
 	// isUnconfirmed is set for a salvaged entry that may never have committed.
 	isUnconfirmed bool
-	// isMerge is set while the primary is to decide by the origin instead of the version. isSuperseded is its answer that
-	// the shard has or had this record, or a later one of the same history.
+	// isMerge is set if package recordmerge decides the line on the primary. isSuperseded is its answer that the shard
+	// has or had this record, or a later one.
 	isMerge, isSuperseded bool
+	// targetIndex is the index that has answered the line with a conflict. It differs from --index if that is an alias.
+	targetIndex string
 }
 
 func (r *record) getKey() protocol.Key {

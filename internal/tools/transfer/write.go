@@ -58,11 +58,8 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 			recordCount, send = 1, m.sendSingle
 		}
 		conflicts, err := m.writeRecords(ctx, batch[:recordCount], send)
-		for err == nil && len(conflicts) > 0 {
-			var resent []record
-			if resent, err = m.classifyConflicts(ctx, conflicts); err == nil {
-				conflicts, err = m.writeRecords(ctx, resent, send)
-			}
+		if err == nil {
+			err = m.classifyConflicts(ctx, conflicts)
 		}
 		if err != nil {
 			return err
@@ -92,11 +89,11 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				m.incrementCounter(&m.result.Imported)
 			case isTransient(result):
 				unfinished, err = append(unfinished, pending[i]), result
-			case client.GetStatusCode(result) == http.StatusConflict && m.options.KeepsExisting:
+			case client.GetStatusCode(result) == http.StatusConflict && m.options.KeepsExisting && !pending[i].isMerge:
 				m.incrementCounter(&m.result.Kept)
 			case client.GetStatusCode(result) == http.StatusConflict:
 				statusError, _ := errors.AsType[*client.StatusError](result)
-				pending[i].isSuperseded = statusError.Type == documents.SupersededErrorType
+				pending[i].isSuperseded, pending[i].targetIndex = statusError.Type == documents.SupersededErrorType, statusError.Index
 				conflicts = append(conflicts, pending[i])
 			case client.GetStatusCode(result) == http.StatusForbidden && m.isFirstVersion(&pending[i]):
 				m.lacksWriteRole.Store(true)
@@ -148,23 +145,32 @@ func (m *importer) isFirstVersion(r *record) bool {
 func (m *importer) selectOperation(r *record) (action string, parameters [][2]string) {
 	action, versionType := "index", "external"
 	switch {
+	case r.isMerge:
+		versionType, parameters = "merge", m.listMergeParameters(r)
 	case m.options.KeepsExisting:
 		action, versionType = "create", "force"
 	case m.options.ReplacesExisting:
 		versionType = "force"
-	case r.isMerge:
-		versionType = "merge"
-		if r.origin != "" {
-			parameters = append(parameters, [2]string{"origin", r.origin})
-		}
-		if r.kind != kindSalvaged {
-			parameters = append(parameters, [2]string{"store_missing", "true"})
-		}
 	}
 	if r.isDeletion {
 		action = "delete"
 	}
 	return action, append(parameters, [2]string{"version_type", versionType})
+}
+
+// listMergeParameters omits every default, because a process of release 0.5.0 knows only origin and store_missing.
+func (m *importer) listMergeParameters(r *record) (parameters [][2]string) {
+	addParameter := func(isSet bool, name, value string) {
+		if isSet {
+			parameters = append(parameters, [2]string{name, value})
+		}
+	}
+	addParameter(r.origin != "", "origin", r.origin)
+	addParameter(r.versionType != "", "origin_version_type", r.versionType)
+	addParameter(r.kind != kindSalvaged, "store_missing", "true")
+	addParameter(m.options.PrefersHigherVersion && (r.kind == kindSalvaged || r.kind == kindRestored), "prefer_higher_version", "true")
+	addParameter(m.options.KeepsExisting, "keep_existing", "true")
+	return parameters
 }
 
 func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, error) {
@@ -217,5 +223,5 @@ func (m *importer) fetchItems(ctx context.Context, endpoint string, body []byte,
 }
 
 func newItemError(statusCode int, failure gjson.Result) error {
-	return &client.StatusError{StatusCode: statusCode, Type: failure.Get("type").Str, Reason: failure.Get("reason").Str}
+	return &client.StatusError{StatusCode: statusCode, Type: failure.Get("type").Str, Reason: failure.Get("reason").Str, Index: failure.Get("index").Str}
 }

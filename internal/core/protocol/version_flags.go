@@ -1,0 +1,31 @@
+package protocol
+
+// MinTimestampVersion is below the current Unix time in seconds, and above any plausible count of a document's writes.
+const MinTimestampVersion = 1 << 30
+
+// VersionFlags describe the version of a record. They are zero before cluster version 6, and for the usual versions:
+// timestamps that a client has set, and counts of writes.
+type VersionFlags uint8
+
+// The values are stored on disk.
+const (
+	// VersionTypeInverted marks an external version below MinTimestampVersion, or an internal one at or above it.
+	VersionTypeInverted VersionFlags = 1 << iota
+	// VersionWasLowered is set if this write, or an earlier one since the key last had no record, has lowered the version.
+	VersionWasLowered
+	// VersionFlagLimit exceeds every combination.
+	VersionFlagLimit
+)
+
+// NewVersionFlags returns the flags for which Document.HasExternalVersion reports isExternal.
+func NewVersionFlags(version uint64, isExternal bool) VersionFlags {
+	if isExternal != (version >= MinTimestampVersion) {
+		return VersionTypeInverted
+	}
+	return 0
+}
+
+// HasExternalVersion reports whether a client has set the version. Otherwise the shard has incremented the previous one.
+func (d *Document) HasExternalVersion() bool {
+	return (d.Version >= MinTimestampVersion) != (d.VersionFlags&VersionTypeInverted != 0)
+}
