@@ -22,9 +22,18 @@ func newCompareCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			encoder := json.NewEncoder(command.OutOrStdout())
 			options.OnDifference = func(difference transfer.Difference) error { return encoder.Encode(difference) }
+			if options.FindsOnlyMissing {
+				options.OnDifference = func(difference transfer.Difference) error {
+					return encoder.Encode(json.RawMessage(difference.FormatDeletion()))
+				}
+			}
 			result, err := transfer.Compare(command.Context(), options)
 			if err != nil {
 				return fmt.Errorf("the comparison is incomplete: %w", err)
+			}
+			if options.FindsOnlyMissing {
+				fmt.Fprintf(command.ErrOrStderr(), "%d of %d documents of OpenSearch are missing in syncset\n", result.DifferenceCount, result.OpenSearchCount)
+				return nil
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "%d documents of OpenSearch and %d of syncset compared, %d differ\n", result.OpenSearchCount, result.SyncsetCount, result.DifferenceCount)
 			if result.DifferenceCount > 0 {
@@ -40,6 +49,7 @@ func newCompareCommand() *cobra.Command {
 	flags.StringVar(&options.OpenSearch.CAFile, "opensearch-ca-file", "", "PEM file of the certificate authorities to trust for OpenSearch")
 	flags.StringVar(&options.OpenSearchIndex, "opensearch-index", "", "index, alias or pattern in OpenSearch (default: --index)")
 	flags.DurationVar(&options.SettleTime, "settle-time", 6*time.Second, "how long a document may differ while a write reaches both clusters")
+	flags.BoolVar(&options.FindsOnlyMissing, "list-deletions", false, "for a rollback: print only the documents that syncset lacks, as deletions to import into OpenSearch, and succeed")
 	requireFlags(command, "index", "opensearch-url")
 	return command
 }

@@ -110,11 +110,12 @@ func compareScrolls(t *testing.T, subject, reference *apitest.Client, index, que
 	}
 }
 
-// requireReference skips the test unless it has an OpenSearch to compare with.
+// requireReference skips the test unless it has an OpenSearch to compare with, and makes it parallel.
 func requireReference(t *testing.T) (referenceURL string, seedCount uint64) {
 	if referenceURL = os.Getenv("SYNCSET_OPENSEARCH_URL"); referenceURL == "" {
 		t.Skip("SYNCSET_OPENSEARCH_URL is not set")
 	}
+	t.Parallel()
 	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("SYNCSET_DIFFERENTIAL_SEEDS"), "10"), 10, 32)
 	if err != nil {
 		t.Fatal(err)

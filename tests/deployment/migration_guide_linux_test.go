@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,11 +35,18 @@ type migrationPhase struct {
 	readClient   *apitest.Client
 }
 
+// guideBlocks are the shell blocks of docs/migration.md.
+type guideBlocks struct {
+	backfillBlock, compareBlock, writeBlockBlock, rollbackBlock string
+}
+
 // migration runs the shell blocks of docs/migration.md while scanners write.
 type migration struct {
 	t                *testing.T
 	index, directory string
 	environment      []string
+	source, target   *apitest.Client
+	guideBlocks
 	// phaseMutex lets setPhase wait for the writes of the previous phase, as a deployment does.
 	phaseMutex sync.RWMutex
 	phase      migrationPhase
@@ -100,8 +108,8 @@ func (m *migration) interruptBlock(block string) {
 	_ = command.Wait() // It reports the signal.
 }
 
-// TestMigrationGuideUnderLoad runs docs/migration.md as written, against the disposable OpenSearch at $SYNCSET_OPENSEARCH_URL.
-func TestMigrationGuideUnderLoad(t *testing.T) {
+// startMigration skips the test unless $SYNCSET_OPENSEARCH_URL names a disposable OpenSearch.
+func startMigration(t *testing.T, options devcluster.Options) *migration {
 	sourceURL := os.Getenv("SYNCSET_OPENSEARCH_URL")
 	if sourceURL == "" {
 		t.Skip("set SYNCSET_OPENSEARCH_URL to a disposable OpenSearch to run this test")
@@ -109,20 +117,38 @@ func TestMigrationGuideUnderLoad(t *testing.T) {
 	page, err := os.ReadFile("../../docs/migration.md")
 	testutil.RequireNoError(t, err)
 	blocks := shellBlockPattern.FindAllStringSubmatch(string(page), -1)
-	if len(blocks) != 6 {
-		t.Fatalf("the guide has %d shell blocks, expected 6", len(blocks))
+	if len(blocks) != 5 {
+		t.Fatalf("the guide has %d shell blocks, expected 5", len(blocks))
 	}
-	backfill, compare, block, unblock, copyBack := blocks[1][1], blocks[2][1], blocks[3][1], blocks[4][1], blocks[5][1]
-
-	targetURL, binaryDirectory := testcluster.Start(t, devcluster.Options{ControllerCount: 1}).GetNodes()[0].URL, t.TempDir()
+	options.ControllerCount = 1
+	targetURL, binaryDirectory := testcluster.Start(t, options).GetNodes()[0].URL, t.TempDir()
 	testutil.RequireNoError(t, os.Symlink(testcluster.GetExecutable(t), filepath.Join(binaryDirectory, "syncset")))
-	m := &migration{t: t, index: "migration-" + strings.ToLower(rand.Text()), directory: t.TempDir()}
-	m.environment = []string{
-		"PATH=" + binaryDirectory + ":" + os.Getenv("PATH"), "OPENSEARCH_URL=" + sourceURL, "SYNCSET_URL=" + targetURL, "INDEX=" + m.index, "SLICES=8", "PROCESSES=4",
+	m := &migration{
+		t: t, source: apitest.NewClient(t, sourceURL), target: apitest.NewClient(t, targetURL),
+		guideBlocks: guideBlocks{blocks[1][1], blocks[2][1], blocks[3][1], blocks[4][1]},
+		environment: []string{"PATH=" + binaryDirectory + ":" + os.Getenv("PATH"), "OPENSEARCH_URL=" + sourceURL, "SYNCSET_URL=" + targetURL, "SLICES=8", "PROCESSES=4"},
 	}
-	source, target := apitest.NewClient(t, sourceURL), apitest.NewClient(t, targetURL)
+	return m.forNewIndex(t)
+}
+
+// forNewIndex returns a migration between the same clusters. Indices whose names start with its index are deleted after the test.
+func (m *migration) forNewIndex(t *testing.T) *migration {
+	index := "migration-" + strings.ToLower(rand.Text())
+	source := apitest.NewClient(t, m.source.URL)
+	t.Cleanup(func() { source.RequireStatus(200, "DELETE /"+index+"*", "") })
+	return &migration{
+		t: t, index: index, directory: t.TempDir(), environment: append(slices.Clip(m.environment), "INDEX="+index),
+		source: source, target: apitest.NewClient(t, m.target.URL), guideBlocks: m.guideBlocks,
+	}
+}
+
+// TestMigrationGuideUnderLoad runs docs/migration.md as written.
+func TestMigrationGuideUnderLoad(t *testing.T) {
+	t.Parallel()
+	m := startMigration(t, devcluster.Options{})
+	source, target := m.source, m.target
+	backfill, compare, block, copyBack := m.backfillBlock, m.compareBlock, m.writeBlockBlock, m.rollbackBlock
 	source.RequireStatus(200, "PUT /"+m.index, `{"settings":{"number_of_shards":3,"number_of_replicas":0},"mappings":{"enabled":false,"_routing":{"required":true}}}`)
-	defer source.RequireStatus(200, "DELETE /"+m.index, "")
 	target.RequireStatus(200, "PUT /"+m.index, `{"settings":{"number_of_shards":7},"mappings":{"_routing":{"required":true}}}`)
 	for first := 0; first < historyScanCount; first += 10_000 {
 		var body []byte
@@ -160,7 +186,7 @@ func TestMigrationGuideUnderLoad(t *testing.T) {
 	assertContains(t, differences, "missing_in_opensearch")
 	assertContains(t, differences, `{"difference":"missing_in_syncset","_id":"scan-0","_routing":"H0","opensearch_version":1}`)
 
-	m.runBlock(unblock, true)
+	m.runBlock(copyBack, true)
 	m.setPhase(target, target, source)
 	m.runBlock(copyBack, true)
 	m.runBlock(compare, true)

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
 )
@@ -30,6 +31,8 @@ type CompareOptions struct {
 	OpenSearchIndex string
 	// SettleTime is how long a document may differ, because a dual write reaches one cluster before the other.
 	SettleTime time.Duration
+	// FindsOnlyMissing limits the comparison to the documents of OpenSearch that syncset lacks.
+	FindsOnlyMissing bool
 	// OnDifference is called for each document that still differs then.
 	OnDifference func(Difference) error
 }
@@ -50,6 +53,16 @@ type Difference struct {
 	SyncsetVersion    uint64 `json:"syncset_version,omitempty"`
 }
 
+// FormatDeletion returns a line in the format of `syncset changes`, without a line break, that deletes OpenSearch's
+// document and no later version of it. An import does not use the shard number.
+func (d Difference) FormatDeletion() []byte {
+	line := jsonvalue.AppendString(nil, `{"_shard":0,"_id":`, d.ID)
+	if d.Routing != "" {
+		line = jsonvalue.AppendString(line, `,"_routing":`, d.Routing)
+	}
+	return append(jsonvalue.AppendUint(line, `,"_version":`, d.OpenSearchVersion+1), `,"deleted":true}`...)
+}
+
 // CompareResult counts the documents that were read from each cluster, and those that differ.
 type CompareResult struct {
 	OpenSearchCount, SyncsetCount, DifferenceCount int
@@ -64,7 +77,9 @@ type suspects struct {
 
 type comparison struct {
 	options CompareOptions
-	source  *sliceReader
+	source  *session
+	// indices are those of OpenSearch.
+	indices []sourceIndex
 	target  *exporter
 	// queue is ordered by dueTime.
 	queue  []suspects
@@ -86,16 +101,16 @@ func Compare(ctx context.Context, options CompareOptions) (_ CompareResult, err 
 		return CompareResult{}, fmt.Errorf("--opensearch-url: %w", err)
 	}
 	defer source.client.Close()
-	c := &comparison{options: options, target: &exporter{session: target}}
+	c := &comparison{options: options, source: source, target: &exporter{session: target}}
 	c.target.pageDocumentCount.Store(blockSize)
-	if c.source, err = newSliceReader(ctx, source, options.Options); err != nil {
+	if c.indices, err = source.fetchIndices(ctx); err != nil {
 		return CompareResult{}, fmt.Errorf("--opensearch-url: %w", err)
 	}
 	// This sets the shard count, and fails early if the index is missing.
 	if err = c.target.readChunk(ctx, 0, "").err; err == nil {
-		err = c.source.readAll(ctx, func(hits []gjson.Result) error { return c.compareHits(ctx, hits) })
+		err = c.compareOriginals(ctx)
 	}
-	for shard := int(c.source.slice.Number); err == nil && shard < c.target.shardCount; shard += int(c.source.slice.Count) {
+	for shard := int(options.Slice.Number); err == nil && !options.FindsOnlyMissing && shard < c.target.shardCount; shard += int(max(1, options.Slice.Count)) {
 		err = c.findExtraDocuments(ctx, shard)
 	}
 	for err == nil && len(c.queue) > 0 {
@@ -105,6 +120,39 @@ func Compare(ctx context.Context, options CompareOptions) (_ CompareResult, err 
 		err = c.recheckDueSuspects(ctx)
 	}
 	return c.result, err
+}
+
+// compareOriginals reads OpenSearch by a scroll, which shares no assumption with the sliceReader of an export, and misses
+// no document that is rewritten meanwhile. A scroll that fails starts again, so a difference can be reported twice.
+func (c *comparison) compareOriginals(ctx context.Context) error {
+	request, maxReadCount := scrollRequest{c.options.Query, c.options.Slice, blockSize}, 0
+	var comparisonError, err error
+	for hasAdvanced := true; hasAdvanced && err == nil; {
+		err = c.source.retryOperation(ctx, func() error {
+			c.result.OpenSearchCount, hasAdvanced = 0, false
+			err := c.source.readScroll(ctx, request, func(hits []gjson.Result) error {
+				comparisonError = c.compareHits(ctx, hits)
+				return comparisonError
+			})
+			if err == nil || comparisonError != nil {
+				return nil
+			}
+			request.pageSize = reducePageSize(request.pageSize, err)
+			if c.result.OpenSearchCount > 0 && client.GetStatusCode(err) == http.StatusNotFound {
+				err = fmt.Errorf("the scroll is lost: %s", err.Error()) // Without its status, the error is transient.
+			}
+			// RetryTimeout starts again after an attempt that has read more than any before.
+			if hasAdvanced = isTransient(err) && c.result.OpenSearchCount > maxReadCount; hasAdvanced {
+				maxReadCount = c.result.OpenSearchCount
+				return nil
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("--opensearch-url: %w", err)
+	}
+	return comparisonError
 }
 
 // getDocumentKey copies the texts, so that a queued key does not retain the response that it came from.
@@ -119,12 +167,12 @@ func (c *comparison) compareHits(ctx context.Context, hits []gjson.Result) error
 			return fmt.Errorf("document %s of OpenSearch has no _source", hit.Get("_id").Raw)
 		}
 	}
-	stored, err := fetchDocuments(ctx, c.target.session, c.target.escapedIndex, keys, true)
+	stored, err := c.fetchStored(ctx, keys)
 	if err != nil {
 		return err
 	}
 	c.result.OpenSearchCount += len(hits)
-	return c.addSuspects(ctx, selectKeys(keys, func(i int) bool { return classifyDifference(hits[i], stored[i]) != "" }))
+	return c.addSuspects(ctx, selectKeys(keys, func(i int) bool { return c.classifyDifference(hits[i], stored[i]) != "" }))
 }
 
 // findExtraDocuments checks only existence, because compareHits covers the content of the documents that both clusters have.
@@ -181,13 +229,13 @@ func (c *comparison) recheckDueSuspects(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		stored, err := fetchDocuments(ctx, c.target.session, c.target.escapedIndex, due.keys, true)
+		stored, err := c.fetchStored(ctx, due.keys)
 		if err != nil {
 			return err
 		}
 		var remaining []documentKey
 		for i, key := range due.keys {
-			switch kind := classifyDifference(originals[i], stored[i]); {
+			switch kind := c.classifyDifference(originals[i], stored[i]); {
 			case kind == "":
 			case due.checkCount+1 < recheckCount:
 				remaining = append(remaining, key)
@@ -204,12 +252,14 @@ func (c *comparison) recheckDueSuspects(ctx context.Context) error {
 }
 
 // classifyDifference returns a Difference.Kind, or "". It ignores the whitespace that an export removes.
-func classifyDifference(original, stored gjson.Result) string {
+func (c *comparison) classifyDifference(original, stored gjson.Result) string {
 	switch {
 	case !original.Exists() && !stored.Exists():
 		return ""
 	case !stored.Exists():
 		return "missing_in_syncset"
+	case c.options.FindsOnlyMissing:
+		return ""
 	case !original.Exists():
 		return "missing_in_opensearch"
 	case original.Get("_version").Raw != stored.Get("_version").Raw:
@@ -222,15 +272,25 @@ func classifyDifference(original, stored gjson.Result) string {
 	return "source"
 }
 
+func (c *comparison) fetchStored(ctx context.Context, keys []documentKey) ([]gjson.Result, error) {
+	return fetchDocuments(ctx, c.target.session, fmt.Sprintf("/%s/_mget?_source=%t", c.target.escapedIndex, !c.options.FindsOnlyMissing), keys)
+}
+
 // fetchOriginals reads from every index of OpenSearch. The highest version wins, as in an import, and then the later index.
 func (c *comparison) fetchOriginals(ctx context.Context, keys []documentKey, includesSource bool) ([]gjson.Result, error) {
 	originals := make([]gjson.Result, len(keys))
-	for _, index := range c.source.indices {
-		documents, err := fetchDocuments(ctx, c.source.session, url.PathEscape(index.name), keys, includesSource)
+	for _, index := range c.indices {
+		// Without _source, OpenSearch returns _routing only on request.
+		documents, err := fetchDocuments(ctx, c.source, fmt.Sprintf("/%s/_mget?stored_fields=_routing&_source=%t", url.PathEscape(index.name), includesSource), keys)
 		if err != nil {
 			return nil, fmt.Errorf("--opensearch-url: %w", err)
 		}
 		for i, document := range documents {
+			if document.Exists() && !keys[i].matchesRouting(document) {
+				if document, err = c.searchOriginal(ctx, index.name, keys[i]); err != nil {
+					return nil, fmt.Errorf("--opensearch-url: %w", err)
+				}
+			}
 			if document.Exists() && document.Get("_version").Uint() >= originals[i].Get("_version").Uint() {
 				originals[i] = document
 			}
@@ -239,14 +299,32 @@ func (c *comparison) fetchOriginals(ctx context.Context, keys []documentKey, inc
 	return originals, nil
 }
 
+// searchOriginal is for a key whose id _mget has found under another routing value of the same shard.
+// After a _shrink, that shard can hold both documents.
+func (c *comparison) searchOriginal(ctx context.Context, indexName string, key documentKey) (gjson.Result, error) {
+	path := "/" + url.PathEscape(indexName) + "/_search?allow_partial_search_results=false"
+	body := jsonvalue.AppendString(fmt.Appendf(nil, `{"size":%d,"version":true,`, blockSize), `"query":{"ids":{"values":[`, key.ID)
+	page, err := c.source.fetchJSON(ctx, http.MethodPost, path, append(body, "]}}}"...))
+	for _, hit := range page.Get("hits.hits").Array() {
+		if key.matchesRouting(hit) {
+			return hit, nil
+		}
+	}
+	return gjson.Result{}, err
+}
+
+func (k documentKey) matchesRouting(document gjson.Result) bool {
+	return cmp.Or(document.Get("_routing").String(), k.ID) == cmp.Or(k.Routing, k.ID)
+}
+
 // fetchDocuments returns the current document of each key, or the zero value. It halves a request whose result is too large.
-func fetchDocuments(ctx context.Context, from *session, escapedIndex string, keys []documentKey, includesSource bool) (documents []gjson.Result, err error) {
+func fetchDocuments(ctx context.Context, from *session, path string, keys []documentKey) (documents []gjson.Result, err error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
 	body, _ := json.Marshal(map[string]any{"docs": keys})
 	err = from.retryOperation(ctx, func() error {
-		response, err := from.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/%s/_mget?_source=%t", escapedIndex, includesSource), body)
+		response, err := from.sendRequest(ctx, http.MethodPost, path, body)
 		if err == nil {
 			documents, err = parseDocuments(response.Body, keys)
 		}
@@ -255,10 +333,10 @@ func fetchDocuments(ctx context.Context, from *session, escapedIndex string, key
 	if status := client.GetStatusCode(err); len(keys) == 1 || status != http.StatusBadRequest && status != http.StatusRequestEntityTooLarge {
 		return documents, err
 	}
-	if documents, err = fetchDocuments(ctx, from, escapedIndex, keys[:len(keys)/2], includesSource); err != nil {
+	if documents, err = fetchDocuments(ctx, from, path, keys[:len(keys)/2]); err != nil {
 		return nil, err
 	}
-	remaining, err := fetchDocuments(ctx, from, escapedIndex, keys[len(keys)/2:], includesSource)
+	remaining, err := fetchDocuments(ctx, from, path, keys[len(keys)/2:])
 	return append(documents, remaining...), err
 }
 
@@ -268,12 +346,12 @@ func parseDocuments(body []byte, keys []documentKey) ([]gjson.Result, error) {
 		return nil, fmt.Errorf("_mget returned %d documents, expected %d", len(documents), len(keys))
 	}
 	for i, document := range documents {
-		if document.Get("found").Bool() {
-			// OpenSearch also finds a document by another routing value of the same shard.
-			if cmp.Or(document.Get("_routing").String(), keys[i].ID) == cmp.Or(keys[i].Routing, keys[i].ID) {
-				continue
-			}
-		} else if failure := document.Get("error"); failure.Exists() && failure.Get("type").Str != "routing_missing_exception" {
+		switch failure := document.Get("error"); {
+		case document.Get("found").Bool():
+			continue
+		case failure.Get("type").Str == "illegal_argument_exception": // syncset limits the size of one shard's result.
+			return nil, &client.StatusError{StatusCode: http.StatusBadRequest, Type: failure.Get("type").Str, Reason: failure.Get("reason").Str}
+		case failure.Exists() && failure.Get("type").Str != "routing_missing_exception":
 			return nil, fmt.Errorf("_mget failed for document %q: %.300s", keys[i].ID, failure.Raw)
 		}
 		documents[i] = gjson.Result{}

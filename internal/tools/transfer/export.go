@@ -74,13 +74,20 @@ func Export(ctx context.Context, options Options, output io.Writer) (documentCou
 		_, err := output.Write(lines)
 		return err
 	}
+	writeHits := func(hits []gjson.Result) error {
+		lines, err := formatHits(hits)
+		if err != nil {
+			return err
+		}
+		return writeLines(lines)
+	}
 	switch {
 	case !options.IsOpenSearch:
 		err = e.readShards(ctx, writeLines)
 	case options.Slice.Count > 0:
-		err = e.readSlice(ctx, options, writeLines)
+		err = e.readSlice(ctx, options, writeHits)
 	default:
-		err = e.readScroll(ctx, options.Query, writeLines)
+		err = e.readScroll(ctx, scrollRequest{query: options.Query, pageSize: blockSize}, writeHits)
 	}
 	return documentCount, err
 }

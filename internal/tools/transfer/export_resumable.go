@@ -42,7 +42,7 @@ type exportIdentity struct {
 // exportCursor is the content of an export's cursor file.
 type exportCursor struct {
 	Export exportIdentity `json:"export"`
-	// IndexUUIDs has the uuid of each index that the export has read, by its name.
+	// IndexUUIDs has the sourceIndex.history of each index that the export has read, by its name.
 	IndexUUIDs map[string]string `json:"index_uuids"`
 	// Positions has the next _seq_no by "index uuid/shard number", for the first OutputSize bytes of the partial file.
 	Positions  map[string]int64 `json:"positions"`
@@ -51,6 +51,28 @@ type exportCursor struct {
 	OutputChecksum uint32 `json:"output_checksum"`
 	DocumentCount  int    `json:"document_count"`
 	IsComplete     bool   `json:"is_complete"`
+	// Checksum is the result of computeChecksum. Release 0.5.0 wrote none.
+	Checksum uint32 `json:"checksum,omitempty"`
+}
+
+// computeChecksum returns the CRC-32 of the other fields.
+func (c exportCursor) computeChecksum() uint32 {
+	c.Checksum = 0
+	content, _ := json.Marshal(c)
+	return crc32.ChecksumIEEE(content)
+}
+
+// parseExportCursor reports whether content is a cursor as an export wrote it.
+func parseExportCursor(content []byte, cursor *exportCursor) (isValid bool) {
+	if json.Unmarshal(content, cursor) != nil || cursor.Positions == nil || cursor.IndexUUIDs == nil || cursor.OutputSize < 0 {
+		return false
+	}
+	for _, position := range gjson.GetBytes(content, "positions").ForEach {
+		if position.Type != gjson.Number { // json.Unmarshal takes null for zero.
+			return false
+		}
+	}
+	return cursor.Checksum == 0 || cursor.Checksum == cursor.computeChecksum()
 }
 
 // resumableExport appends to a partial file, which becomes the output once it is complete.
@@ -151,8 +173,8 @@ func (x *resumableExport) loadCursor(identity exportIdentity) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0:
 		x.cursor = exportCursor{Export: identity, IndexUUIDs: map[string]string{}, Positions: map[string]int64{}}
-	case err != nil || json.Unmarshal(content, &x.cursor) != nil || x.cursor.Positions == nil || x.cursor.IndexUUIDs == nil || x.cursor.OutputSize < 0:
-		return errors.Join(fmt.Errorf("--cursor-file %s is not a readable cursor of an export", x.cursorPath), err)
+	case err != nil || !parseExportCursor(content, &x.cursor):
+		return errors.Join(fmt.Errorf("--cursor-file %s is not a readable and unchanged cursor of an export", x.cursorPath), err)
 	case x.cursor.Export != identity:
 		return fmt.Errorf("--cursor-file %s belongs to the export %+v, expected %+v; give each export its own file", x.cursorPath, x.cursor.Export, identity)
 	}
@@ -170,15 +192,15 @@ func (x *resumableExport) exportShards(ctx context.Context, options Options) err
 		return err
 	}
 	for _, index := range reader.indices {
-		if cmp.Or(x.cursor.IndexUUIDs[index.name], index.uuid) != index.uuid {
+		if cmp.Or(x.cursor.IndexUUIDs[index.name], index.history) != index.history {
 			return newRecreationError(index.name)
 		}
-		x.cursor.IndexUUIDs[index.name] = index.uuid
+		x.cursor.IndexUUIDs[index.name] = index.history
 	}
 	bar := newProgressBar(options.Progress, 0, progressbar.OptionSetDescription("documents"))
 	defer bar.Close()
 	for i, index := range reader.indices {
-		for shard := range index.shardCount {
+		for _, shard := range index.shards {
 			key := index.uuid + "/" + strconv.Itoa(shard)
 			if x.cursor.Positions[key] == endOfShard {
 				continue
@@ -236,5 +258,6 @@ func (x *resumableExport) saveCheckpoint() error {
 		return err
 	}
 	x.cursor.OutputSize, x.cursor.OutputChecksum, x.checkpointTime = info.Size(), x.checksum.Sum32(), time.Now()
+	x.cursor.Checksum = x.cursor.computeChecksum()
 	return writeOutputFile(x.cursorPath, func(file *os.File) error { return json.NewEncoder(file).Encode(x.cursor) })
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,26 @@ func TestExportRefusesThePartialFileOfAnotherSlice(t *testing.T) {
 	requireErrorText(t, exportSlice(0, 1), "incomplete")
 	requireErrorText(t, exportSlice(1, 2), "incomplete")
 	requireErrorText(t, exportSlice(0, 1<<30), "differs from")
+}
+
+func TestExportRefusesAChangedCursor(t *testing.T) {
+	mock, options := startOpenSearchMock(t)
+	outputPath, cursorPath := filepath.Join(t.TempDir(), "scans.jsonl"), filepath.Join(t.TempDir(), "cursor")
+	mock.remainingPageCount.Store(1)
+	_, err := ExportResumable(t.Context(), options, outputPath, cursorPath)
+	requireErrorText(t, err, "incomplete")
+	cursor, err := os.ReadFile(cursorPath)
+	testutil.RequireNoError(t, err)
+	mock.remainingPageCount.Store(1 << 30)
+	resumeExport := func(content []byte) error {
+		testutil.RequireNoError(t, os.WriteFile(cursorPath, content, 0o600))
+		_, err := ExportResumable(t.Context(), options, outputPath, cursorPath)
+		return err
+	}
+	position, previousCursor := regexp.MustCompile(`/0":\d+`), regexp.MustCompile(`,"checksum":\d+`).ReplaceAll(cursor, nil)
+	requireErrorText(t, resumeExport(position.ReplaceAll(cursor, []byte(`/0":4000`))), "cursor of an export")
+	requireErrorText(t, resumeExport(position.ReplaceAll(previousCursor, []byte(`/0":null`))), "cursor of an export")
+	testutil.RequireNoError(t, resumeExport(previousCursor))
 }
 
 func TestCompleteExportRequiresItsOutput(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
@@ -14,16 +15,42 @@ import (
 
 const (
 	scrollLifetime = "10m"
-	// scrollQuery asks for the versions, which hits omit by default.
-	scrollQuery = `{"size":1000,"sort":["_doc"],"version":true,"track_total_hits":true,"query":%s}`
+	// maxScrollSliceCount is OpenSearch's default for index.max_slices_per_scroll.
+	maxScrollSliceCount = 1024
 )
 
-// readScroll calls handleLines with each page of hits of an OpenSearch cluster. It retries nothing,
-// because a repeated scroll request skips a page.
-func (e *exporter) readScroll(ctx context.Context, query string, handleLines func([]byte) error) error {
-	path, body := "/"+e.escapedIndex+"/_search?scroll="+scrollLifetime, fmt.Appendf(nil, scrollQuery, cmp.Or(query, `{"match_all":{}}`))
+// scrollRequest selects the documents of a scroll.
+type scrollRequest struct {
+	query string
+	// slice divides the documents by shard and id, so a write moves no document to another slice.
+	slice    Slice
+	pageSize int
+}
+
+// formatBody asks for the versions, which hits omit by default.
+func (r scrollRequest) formatBody() []byte {
+	body := fmt.Appendf(nil, `{"size":%d,"sort":["_doc"],"version":true,"track_total_hits":true,"query":%s`, r.pageSize, cmp.Or(r.query, `{"match_all":{}}`))
+	if r.slice.Count > 1 {
+		body = fmt.Appendf(body, `,"slice":{"id":%d,"max":%d}`, r.slice.Number, min(r.slice.Count, maxScrollSliceCount))
+	}
+	return append(body, '}')
+}
+
+// readScroll calls handleHits with each page of one point in time of an OpenSearch cluster, and fails unless the pages have
+// as many hits as OpenSearch has counted. It retries nothing, because a repeated scroll request skips a page.
+func (s *session) readScroll(ctx context.Context, request scrollRequest, handleHits func([]gjson.Result) error) error {
+	if request.slice.Number >= maxScrollSliceCount {
+		return nil // The lower slices have all documents.
+	}
+	var scrollID []byte
+	defer func() {
+		if scrollID != nil {
+			_, _ = s.sendRequest(ctx, http.MethodDelete, "/_search/scroll", fmt.Appendf(nil, `{"scroll_id":[%s]}`, scrollID)) // It also expires.
+		}
+	}()
+	path, body := "/"+s.escapedIndex+"/_search?scroll="+scrollLifetime, request.formatBody()
 	for hitCount, expectedCount := int64(0), int64(0); ; {
-		response, err := e.sendRequest(ctx, http.MethodPost, path, body)
+		response, err := s.sendRequest(ctx, http.MethodPost, path, body)
 		if err != nil {
 			return err
 		}
@@ -33,6 +60,7 @@ func (e *exporter) readScroll(ctx context.Context, query string, handleLines fun
 		if len(hits) == 0 && !gjson.ValidBytes(response.Body) || !page.Get("hits.hits").IsArray() || hitCount == 0 && page.Get("hits.total.value").Type != gjson.Number {
 			return fmt.Errorf("the response is not a search result with hits.hits and hits.total.value: %.200q", response.Body)
 		}
+		scrollID, _ = json.Marshal(page.Get("_scroll_id").Str)
 		if page.Get("timed_out").Bool() || page.Get("_shards.failed").Int() > 0 || page.Get("_shards.successful").Int() < page.Get("_shards.total").Int() {
 			return fmt.Errorf("some shards did not answer: %.500s", page.Get("_shards").Raw)
 		}
@@ -42,23 +70,25 @@ func (e *exporter) readScroll(ctx context.Context, query string, handleLines fun
 		if hitCount == 0 {
 			expectedCount = page.Get("hits.total.value").Int()
 		}
-		lines, err := formatHits(hits)
-		if hitCount += int64(len(hits)); err != nil {
-			return err
-		}
-		scrollID, _ := json.Marshal(page.Get("_scroll_id").Str)
-		if len(hits) == 0 {
-			_, _ = e.sendRequest(ctx, http.MethodDelete, "/_search/scroll", fmt.Appendf(nil, `{"scroll_id":[%s]}`, scrollID)) // It also expires.
+		if hitCount += int64(len(hits)); len(hits) == 0 {
 			if hitCount != expectedCount {
 				return fmt.Errorf("the scroll returned %d documents, expected %d", hitCount, expectedCount)
 			}
 			return nil
 		}
-		if err := handleLines(lines); err != nil {
+		if err := handleHits(hits); err != nil {
 			return err
 		}
 		path, body = "/_search/scroll", fmt.Appendf(nil, `{"scroll":%q,"scroll_id":%s}`, scrollLifetime, scrollID)
 	}
+}
+
+// reducePageSize returns a smaller size if err says that a page was too large for OpenSearch or for the link.
+func reducePageSize(pageSize int, err error) int {
+	if isBodyTimeout(err) || strings.Contains(err.Error(), "circuit_breaking_exception") {
+		return max(1, pageSize/4)
+	}
+	return pageSize
 }
 
 // formatHits returns export lines. It keeps the text of numbers, since a version can exceed 2^53.

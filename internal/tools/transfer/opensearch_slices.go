@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -17,6 +19,7 @@ import (
 // A scroll cannot be resumed, and its slices cannot divide one shard cheaply. So a slice is defined by _seq_no, which every
 // copy of a shard shares and which outlasts restarts: each shard is cut into blocks of consecutive values, which the
 // slices take in turn. A document that is written meanwhile moves to the shard's end, and may be missed.
+// Several documents of a shard can have one _seq_no, because _shrink joins the segments of shards.
 const (
 	// blockSize and the order of the blocks must not change, because cursor files and concurrent slices rely on them.
 	blockSize = 1000
@@ -58,7 +61,10 @@ func (*Slice) Type() string {
 // sourceIndex is one concrete index of OpenSearch.
 type sourceIndex struct {
 	name, uuid string
-	shardCount int
+	// history changes when the index is recreated, or restored in place, which keeps its uuid.
+	history string
+	// shards are those that a search reads. The search_routing of an alias omits some.
+	shards []int
 	// filters are JSON queries that its documents must match.
 	filters []string
 }
@@ -91,20 +97,55 @@ func (s *session) fetchJSON(ctx context.Context, method, path string, body []byt
 	return result, err
 }
 
-func (s *session) fetchIndexSettings(ctx context.Context) (gjson.Result, error) {
-	return s.fetchJSON(ctx, http.MethodGet, "/"+s.escapedIndex+"/_settings/index.number_of_shards,index.uuid", nil)
+// fetchIndices returns the indices that the session's expression names, by name, with all their shards.
+func (s *session) fetchIndices(ctx context.Context) (indices []sourceIndex, err error) {
+	settings, err := s.fetchJSON(ctx, http.MethodGet, "/"+s.escapedIndex+"/_settings/index.number_of_shards,index.uuid,index.history.uuid", nil)
+	if err != nil {
+		return nil, err
+	}
+	for name, value := range settings.ForEach {
+		index := sourceIndex{name: name.Str, uuid: value.Get("settings.index.uuid").Str}
+		index.history = index.uuid + value.Get("settings.index.history.uuid").Str
+		for shard := range int(value.Get("settings.index.number_of_shards").Int()) {
+			index.shards = append(index.shards, shard)
+		}
+		if index.uuid == "" || len(index.shards) == 0 {
+			return nil, fmt.Errorf("the response lacks index.uuid or index.number_of_shards: %.200q", settings.Raw)
+		}
+		indices = append(indices, index)
+	}
+	if len(indices) == 0 {
+		return nil, errors.New("the index expression matches no open index of OpenSearch")
+	}
+	slices.SortFunc(indices, func(left, right sourceIndex) int { return strings.Compare(left.name, right.name) })
+	return indices, nil
+}
+
+// fetchSearchShards returns the filters of aliases, and the copies of each shard that a search reads.
+func (s *session) fetchSearchShards(ctx context.Context) (result gjson.Result, err error) {
+	err = s.retryOperation(ctx, func() error {
+		response, err := s.sendRequest(ctx, http.MethodGet, "/"+s.escapedIndex+"/_search_shards", nil)
+		if err != nil {
+			return err
+		}
+		result = gjson.ParseBytes(response.Body)
+		if slices.ContainsFunc(result.Get("shards").Array(), func(copies gjson.Result) bool { return !copies.Get("0.shard").Exists() }) {
+			return errors.New("a shard of OpenSearch has no active copy")
+		}
+		return nil
+	})
+	return result, err
 }
 
 func newRecreationError(indexName string) error {
-	return fmt.Errorf("index %s of OpenSearch was recreated meanwhile; start all slices again, without their cursor files", indexName)
+	return fmt.Errorf("index %s of OpenSearch was recreated or restored meanwhile; start all slices again, without their cursor files", indexName)
 }
 
 // verifyIndices follows the last search, because searches name an index without its uuid.
 func (r *sliceReader) verifyIndices(ctx context.Context) error {
-	settings, err := r.fetchIndexSettings(ctx)
-	settingsByIndex := settings.Map()
+	currentIndices, err := r.fetchIndices(ctx)
 	for _, index := range r.indices {
-		if current, exists := settingsByIndex[index.name]; exists && current.Get("settings.index.uuid").Str != index.uuid {
+		if slices.ContainsFunc(currentIndices, func(current sourceIndex) bool { return current.name == index.name && current.history != index.history }) {
 			return newRecreationError(index.name)
 		}
 	}
@@ -112,30 +153,28 @@ func (r *sliceReader) verifyIndices(ctx context.Context) error {
 }
 
 func newSliceReader(ctx context.Context, opened *session, options Options) (*sliceReader, error) {
-	settings, err := opened.fetchIndexSettings(ctx)
+	indices, err := opened.fetchIndices(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// The searches name the concrete indices, so they must repeat the filter of an alias.
-	aliases, err := opened.fetchJSON(ctx, http.MethodGet, "/"+opened.escapedIndex+"/_search_shards?filter_path=indices", nil)
+	// The searches name the concrete indices, so they must repeat the filter and the routing of an alias.
+	searchShards, err := opened.fetchSearchShards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := &sliceReader{session: opened, slice: Slice{options.Slice.Number, max(1, options.Slice.Count)}, pageSize: blockSize}
-	aliasesByIndex := aliases.Get("indices").Map()
-	for name, value := range settings.ForEach {
-		index := sourceIndex{name: name.Str, uuid: value.Get("settings.index.uuid").Str, shardCount: int(value.Get("settings.index.number_of_shards").Int())}
-		if index.uuid == "" || index.shardCount < 1 {
-			return nil, fmt.Errorf("the response lacks index.uuid or index.number_of_shards: %.200q", settings.Raw)
+	aliasesByIndex, shardsByIndex := searchShards.Get("indices").Map(), map[string][]int{}
+	for _, copies := range searchShards.Get("shards").Array() {
+		name := copies.Get("0.index").Str
+		shardsByIndex[name] = append(shardsByIndex[name], int(copies.Get("0.shard").Int()))
+	}
+	for i := range indices {
+		index := &indices[i]
+		index.filters = slices.DeleteFunc([]string{options.Query, aliasesByIndex[index.name].Get("filter").Raw}, func(filter string) bool { return filter == "" })
+		if shards := shardsByIndex[index.name]; len(shards) > 0 {
+			index.shards = shards
 		}
-		index.filters = slices.DeleteFunc([]string{options.Query, aliasesByIndex[name.Str].Get("filter").Raw}, func(filter string) bool { return filter == "" })
-		r.indices = append(r.indices, index)
 	}
-	if len(r.indices) == 0 {
-		return nil, errors.New("the index expression matches no open index of OpenSearch")
-	}
-	slices.SortFunc(r.indices, func(left, right sourceIndex) int { return strings.Compare(left.name, right.name) })
-	return r, nil
+	return &sliceReader{session: opened, slice: Slice{options.Slice.Number, max(1, options.Slice.Count)}, indices: indices, pageSize: blockSize}, nil
 }
 
 // readShard calls handlePage with the slice's hits from seqNo on, and with the seqNo that follows them. It ends at the
@@ -144,16 +183,16 @@ func (r *sliceReader) readShard(ctx context.Context, index *sourceIndex, shard i
 	bounds, err := r.searchShard(ctx, index, shard, index.filters, func() string {
 		return `"size":0,"aggs":{"first":{"min":{"field":"_seq_no"}},"last":{"max":{"field":"_seq_no"}}}`
 	})
-	last := bounds.Get("aggregations.last.value")
+	first, last := bounds.Get("aggregations.first.value"), bounds.Get("aggregations.last.value")
 	if err != nil || last.Raw == "null" {
 		return err
-	} else if last.Type != gjson.Number {
-		return fmt.Errorf("the search result lacks the range of _seq_no: %.200q", bounds.Raw)
+	} else if last.Type != gjson.Number || first.Num < 0 {
+		return fmt.Errorf("the search result lacks a non-negative range of _seq_no; export without --slice and --cursor-file: %.300q", bounds.Raw)
 	}
 	endSeqNo := int64(last.Num) + 1
 	// The offset spreads the first blocks of small shards over the slices.
 	offset := int64(crc32.ChecksumIEEE([]byte(index.uuid))) + int64(shard)
-	for seqNo = max(seqNo, int64(bounds.Get("aggregations.first.value").Num)); ; {
+	for seqNo = max(seqNo, int64(first.Num)); ; {
 		var ranges []string
 		block, nextSeqNo := seqNo/blockSize, seqNo
 		for block += (r.slice.Number + r.slice.Count - (offset+block)%r.slice.Count) % r.slice.Count; len(ranges) < requestBlockCount; block += r.slice.Count {
@@ -168,20 +207,36 @@ func (r *sliceReader) readShard(ctx context.Context, index *sourceIndex, shard i
 			return nil
 		}
 		filters := append(slices.Clip(index.filters), `{"bool":{"should":[`+strings.Join(ranges, ",")+`]}}`)
-		page, err := r.searchShard(ctx, index, shard, filters, func() string { return fmt.Sprintf(`"size":%d,"sort":["_seq_no"],"version":true`, r.pageSize) })
+		hits, omittedSeqNo, err := r.fetchPage(ctx, index, shard, filters)
 		if err != nil {
 			return err
 		}
-		hits := page.Get("hits.hits").Array()
-		if len(hits) >= r.pageSize {
-			if nextSeqNo = hits[len(hits)-1].Get("sort.0").Int() + 1; nextSeqNo <= seqNo {
-				return fmt.Errorf("a page that starts at _seq_no %d ends at %d", seqNo, nextSeqNo-1)
-			}
+		if nextSeqNo = min(nextSeqNo, omittedSeqNo); nextSeqNo <= seqNo {
+			return fmt.Errorf("a page that starts at _seq_no %d ends before %d", seqNo, nextSeqNo)
 		}
 		if err := handlePage(hits, nextSeqNo); err != nil {
 			return err
 		}
 		seqNo = nextSeqNo
+	}
+}
+
+// fetchPage returns all matching hits whose _seq_no is below omittedSeqNo, and at least one if any matches.
+// A full page may lack documents with the _seq_no of its last hit, so those are left to the next page.
+func (r *sliceReader) fetchPage(ctx context.Context, index *sourceIndex, shard int, filters []string) (hits []gjson.Result, omittedSeqNo int64, err error) {
+	for minSize, size := 2, 0; ; minSize = 2 * size {
+		page, err := r.searchShard(ctx, index, shard, filters, func() string {
+			size = max(minSize, r.pageSize)
+			return fmt.Sprintf(`"size":%d,"sort":["_seq_no"],"version":true`, size)
+		})
+		if hits = page.Get("hits.hits").Array(); err != nil || len(hits) < size {
+			return hits, math.MaxInt64, err
+		}
+		omittedSeqNo = hits[len(hits)-1].Get("sort.0").Int()
+		hitCount := sort.Search(len(hits), func(i int) bool { return hits[i].Get("sort.0").Int() == omittedSeqNo })
+		if hitCount > 0 {
+			return hits[:hitCount], omittedSeqNo, nil
+		}
 	}
 }
 
@@ -192,9 +247,7 @@ func (r *sliceReader) searchShard(ctx context.Context, index *sourceIndex, shard
 		body := fmt.Appendf(nil, `{%s,"track_total_hits":false,"query":{"bool":{"filter":[%s]}}}`, formatMembers(), strings.Join(filters, ","))
 		response, err := r.sendRequest(ctx, http.MethodPost, path, body)
 		if err != nil {
-			if isBodyTimeout(err) || strings.Contains(err.Error(), "circuit_breaking_exception") {
-				r.pageSize = max(1, r.pageSize/4)
-			}
+			r.pageSize = reducePageSize(r.pageSize, err)
 			return err
 		}
 		page = gjson.ParseBytes(response.Body)
@@ -209,29 +262,18 @@ func (r *sliceReader) searchShard(ctx context.Context, index *sourceIndex, shard
 	return page, nil
 }
 
-// readAll calls handleHits with each page of the slice.
-func (r *sliceReader) readAll(ctx context.Context, handleHits func([]gjson.Result) error) error {
+// readSlice calls handleHits with each page of options.Slice.
+func (s *session) readSlice(ctx context.Context, options Options, handleHits func([]gjson.Result) error) error {
+	r, err := newSliceReader(ctx, s, options)
+	if err != nil {
+		return err
+	}
 	for i := range r.indices {
-		for shard := range r.indices[i].shardCount {
+		for _, shard := range r.indices[i].shards {
 			if err := r.readShard(ctx, &r.indices[i], shard, 0, func(hits []gjson.Result, _ int64) error { return handleHits(hits) }); err != nil {
 				return err
 			}
 		}
 	}
 	return r.verifyIndices(ctx)
-}
-
-// readSlice calls handleLines with each page of options.Slice.
-func (e *exporter) readSlice(ctx context.Context, options Options, handleLines func([]byte) error) error {
-	reader, err := newSliceReader(ctx, e.session, options)
-	if err != nil {
-		return err
-	}
-	return reader.readAll(ctx, func(hits []gjson.Result) error {
-		lines, err := formatHits(hits)
-		if err != nil {
-			return err
-		}
-		return handleLines(lines)
-	})
 }

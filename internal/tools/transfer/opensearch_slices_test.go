@@ -37,10 +37,23 @@ type openSearchMock struct {
 	// While recreatesIndex is set, each search changes the index's uuid.
 	recreatesIndex atomic.Bool
 	uuid           atomic.Int64
+	// sharedSeqNoCount consecutive documents have one _seq_no, as after a _shrink. It is set before the first request.
+	sharedSeqNoCount int
 }
 
-func formatMockDocument(shard, seqNo int) string {
-	return fmt.Sprintf(`{"_id":"%d-%d","_routing":"P1","_version":7,"found":true,"_source":{"n": %[2]d},"sort":[%[2]d]}`, shard, seqNo)
+func formatMockDocument(shard, number, seqNo int) string {
+	return fmt.Sprintf(`{"_id":"%d-%d","_routing":"P1","_version":7,"found":true,"_source":{"n": %[2]d},"sort":[%d]}`, shard, number, seqNo)
+}
+
+// serveScroll returns a slice, which is one shard, as one page.
+func serveScroll(writer http.ResponseWriter, body gjson.Result) {
+	var documents []string
+	for number := range mockSeqNoCount {
+		if number%3 != 0 && body.Get("slice").Exists() {
+			documents = append(documents, formatMockDocument(int(body.Get("slice.id").Int()), number, number))
+		}
+	}
+	fmt.Fprintf(writer, `{"_scroll_id":"s","hits":{"total":{"value":%d},"hits":[%s]}}`, len(documents), strings.Join(documents, ","))
 }
 
 func (m *openSearchMock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -54,28 +67,31 @@ func (m *openSearchMock) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		for _, key := range body.Get("docs").Array() {
 			var shard, seqNo int
 			if _, err := fmt.Sscanf(key.Get("_id").Str, "%d-%d", &shard, &seqNo); err == nil && seqNo%3 != 0 {
-				documents = append(documents, formatMockDocument(shard, seqNo))
+				documents = append(documents, formatMockDocument(shard, seqNo, seqNo))
 			} else {
 				documents = append(documents, `{"found":false}`)
 			}
 		}
 		fmt.Fprintf(writer, `{"docs":[%s]}`, strings.Join(documents, ","))
+	case request.URL.Query().Has("scroll") || path == "/_search/scroll":
+		serveScroll(writer, body)
 	case strings.HasSuffix(path, "/_search"):
 		if m.recreatesIndex.Load() {
 			m.uuid.Add(1)
 		}
 		shard, _ := strconv.Atoi(strings.TrimPrefix(request.URL.Query().Get("preference"), "_shards:"))
 		for _, bounds := range body.Get("query.bool.filter|@reverse|0.bool.should.#.range._seq_no").Array() {
-			for seqNo := bounds.Get("gte").Int(); seqNo < bounds.Get("lt").Int() && len(documents) < int(body.Get("size").Int()); seqNo++ {
-				if seqNo%3 != 0 {
-					documents = append(documents, formatMockDocument(shard, int(seqNo)))
+			start, end := int(bounds.Get("gte").Int())*m.sharedSeqNoCount, min(mockSeqNoCount, int(bounds.Get("lt").Int())*m.sharedSeqNoCount)
+			for number := start; number < end && len(documents) < int(body.Get("size").Int()); number++ {
+				if number%3 != 0 {
+					documents = append(documents, formatMockDocument(shard, number, number/m.sharedSeqNoCount))
 				}
 			}
 		}
 		if len(documents) > 0 && m.remainingPageCount.Add(-1) < 0 {
 			documents, successCount = nil, 0
 		}
-		fmt.Fprintf(writer, `{"_shards":{"successful":%d},"hits":{"hits":[%s]},"aggregations":{"first":{"value":1.0},"last":{"value":%d.0}}}`,
+		fmt.Fprintf(writer, `{"_shards":{"successful":%d},"hits":{"hits":[%s]},"aggregations":{"first":{"value":0.0},"last":{"value":%d.0}}}`,
 			successCount, strings.Join(documents, ","), mockSeqNoCount-1)
 	default:
 		fmt.Fprint(writer, "{}")
@@ -83,7 +99,7 @@ func (m *openSearchMock) ServeHTTP(writer http.ResponseWriter, request *http.Req
 }
 
 func startOpenSearchMock(t *testing.T) (*openSearchMock, Options) {
-	mock := &openSearchMock{}
+	mock := &openSearchMock{sharedSeqNoCount: 1}
 	mock.remainingPageCount.Store(1 << 30)
 	server := httptest.NewServer(mock)
 	t.Cleanup(server.Close)
@@ -113,6 +129,17 @@ func TestSlicesDivideTheDocuments(t *testing.T) {
 		if options.Slice.Set(text) == nil {
 			t.Errorf("the slice %q is accepted", text)
 		}
+	}
+}
+
+func TestExportKeepsDocumentsThatShareASeqNo(t *testing.T) {
+	for _, sharedSeqNoCount := range []int{7, 2 * blockSize} {
+		mock, options := startOpenSearchMock(t)
+		mock.sharedSeqNoCount, options.Slice = sharedSeqNoCount, Slice{0, 1}
+		var output bytes.Buffer
+		_, err := Export(t.Context(), options, &output)
+		testutil.RequireNoError(t, err)
+		assertEachDocumentOnce(t, output.Bytes())
 	}
 }
 
