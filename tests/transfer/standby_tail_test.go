@@ -88,11 +88,10 @@ func TestTailOfAnUnavailableShardDelaysNoOther(t *testing.T) {
 	f := standbyFixture{t, testcluster.Start(t, options), testcluster.Start(t, options)}
 	f.source.RequireIndex("scans", 24, 0)
 	f.replicateUntilEqual()
-	writeScans(f.source, "scans", 0, 300)
+	f.source.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_bulk", strings.Repeat("{\"index\":{}}\n{}\n", 1000))
 	f.requireOutput("is promoted", f.getPromoteArguments())
 	const shardCountPath = "/scans/_count?preference=_shards:0"
 	shardCount := gjson.GetBytes(f.source.RequireStatus(http.StatusOK, http.MethodGet, shardCountPath, ""), "count").Raw
-	totalCount := gjson.GetBytes(f.source.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_count", ""), "count").Raw
 	primary, _ := f.source.RequireCopies("scans", 0)
 	other := f.source.GetNodes()[0]
 	if other == primary {
@@ -109,7 +108,7 @@ func TestTailOfAnUnavailableShardDelaysNoOther(t *testing.T) {
 	f.requireTargetValue("/_syncset/standby/scans", "tail", "pending")
 	f.source.RequireNoError(other.Start())
 	f.source.RequireNoError(<-result)
-	f.requireTargetValue("/scans/_count", "count", totalCount)
+	f.requireTargetValue("/scans/_count", "count", "1000")
 }
 
 func TestReplicatorStartsWhileItsSourceHasNoLeader(t *testing.T) {
