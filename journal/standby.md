@@ -102,7 +102,8 @@ At that load its p99 was 2 s before any outage, and at 40% of it the catch-up to
 
 ## Limits
 
-- A tail is merged key by key, so a reader can see a part of an atomic group meanwhile.
+[Later changes](standby-procedures.md) concern the planned move, the tail and aliases.
+
 - A replicator that cannot store users and settings exits. The lag ignores a conflict of aliases. [A later test](tests/standby.md) changed the lag, expiry, the tail of users and the catch-up.
 - A user that is deleted at the source before the first copy stays on a standby that had restored it from a snapshot, so the manual restores no users.
 - A change that the promoted site refuses, such as a document beyond its memory budget, is saved among the conflicts.

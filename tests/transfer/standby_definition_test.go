@@ -109,3 +109,15 @@ func TestOneReplicatorMovesAnAliasAmongAllStandbys(t *testing.T) {
 	moveAlias(`{"remove_index":{"index":"scans"}},{"add":{"index":"next","alias":"current"}}`, `["next"]`)
 	f.requireTargetValue("/scans/_alias", "scans.aliases.@keys", `["own"]`) // The deletion may be a mistake.
 }
+
+func TestUpdateThatChangesNothingKeepsAVersionExternal(t *testing.T) {
+	f := startStandbyFixture(t, `"number_of_shards":1`)
+	f.source.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/state?version_type=external&version=17677953000003", `{"state":"sorted"}`)
+	f.replicateUntilEqual()
+	f.source.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_doc/state?version_type=external&version=17677953000009", `{"state":"delivered"}`)
+	f.requireOutput("is promoted", f.getPromoteArguments())
+	f.target.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_update/state", `{"doc":{"state":"sorted"}}`)
+	recovery := f.getRecoveryArguments()
+	f.requireOutput("1 conflicts", recovery)
+	f.requireOutput("1 imported", []string{"import", joinURLs(f.target), "--index=scans", "--prefer-higher-version", recovery[len(recovery)-1]})
+}
