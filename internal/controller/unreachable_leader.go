@@ -30,13 +30,13 @@ type reachabilityHistory struct {
 	progressTime time.Duration
 }
 
-// transferIfUnreachable hands the leadership to the voter that most nodes ask for a leader, if they are more than
+// transferIfUnreachable hands the leadership to the voter that most nodes reach, if they are more than
 // the nodes that this leader hears. Raft alone keeps a leader for as long as the other controllers hear it.
 func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reachabilityHistory) {
 	sessionCount, nodeCount := l.countActiveSessions()
 	candidates := slices.DeleteFunc(slices.Clone(probes), func(probe memberProbe) bool { return !l.canLead(probe) })
 	ownQueryCount := l.controller.countSearchingNodes()
-	successor, highestCount, syncLatency := chooseMostQueriedVoter(candidates, sessionCount, nodeCount)
+	successor, highestCount, syncLatency := chooseMostQueriedVoter(candidates, sessionCount, ownQueryCount, nodeCount)
 	l.updateMachine(func(now time.Duration) {
 		l.machine.SetSearchingNodeCount(now, countCutOffNodes(candidates, ownQueryCount))
 		l.machine.SetTransferPending(now, successor != nil)
@@ -53,25 +53,36 @@ func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reacha
 	suspensionDuration := l.suspendElections(electionSyncCount * syncLatency)
 	err := waitForFuture(l.ctx, l.member.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor)))
 	l.controller.options.Logger.Warn("transferring the leadership, because more nodes reach another controller; check this host's network and firewall",
-		"successor", successor.GetName(), "session_count", sessionCount, "searching_node_count", highestCount, "error", err)
+		"successor", successor.GetName(), "session_count", sessionCount, "successor_node_count", highestCount, "error", err)
 	// The transfer stays pending, since an entry that declares the nodes down would make the successor's log outdated.
 	timeutil.SleepFor(l.ctx, suspensionDuration)
 }
 
-// chooseMostQueriedVoter returns a nil successor unless more than sessionCount nodes ask a candidate for a leader.
+// chooseMostQueriedVoter returns a nil successor unless more than sessionCount nodes reach a candidate.
 // Among equal candidates it prefers the fastest disk, since a slow one needs suspendElections.
-func chooseMostQueriedVoter(candidates []memberProbe, sessionCount, nodeCount int) (successor *wire.Member, highestCount int, syncLatency time.Duration) {
+func chooseMostQueriedVoter(candidates []memberProbe, sessionCount, ownQueryCount, nodeCount int) (successor *wire.Member, highestCount int, syncLatency time.Duration) {
 	highestCount = sessionCount
 	for _, probe := range candidates {
-		// Refused nodes ask for a leader too.
-		searchingCount, latency := min(int(probe.Status.SearchingNodeCount), nodeCount-sessionCount), probe.Status.GetSyncLatency()
+		reachingCount, latency := countReachingNodes(probe.Status, sessionCount, ownQueryCount, nodeCount), probe.Status.GetSyncLatency()
 		// A latency of zero is unknown, for example while the disk hangs.
 		isFaster := successor != nil && cmp.Or(latency, wire.SlowSyncLatency) < cmp.Or(syncLatency, wire.SlowSyncLatency)
-		if searchingCount > highestCount || searchingCount == highestCount && isFaster {
-			successor, highestCount, syncLatency = probe.member, searchingCount, latency
+		if reachingCount > highestCount || reachingCount == highestCount && isFaster {
+			successor, highestCount, syncLatency = probe.member, reachingCount, latency
 		}
 	}
 	return successor, highestCount, syncLatency
+}
+
+// countReachingNodes returns a lower bound of the nodes that a candidate with status would hear as the leader. The nodes with a session
+// ask nobody for a leader, but stay connected to every controller. They count only beside a node that asks the candidate and not this leader.
+func countReachingNodes(status *wire.ControllerStatus, sessionCount, ownQueryCount, nodeCount int) int {
+	// Refused nodes are connected and ask for a leader too.
+	searchingCount := min(int(status.SearchingNodeCount), nodeCount-sessionCount)
+	cutOffCount := min(int(status.SearchingNodeCount)-ownQueryCount, searchingCount)
+	if cutOffCount <= 0 {
+		return searchingCount
+	}
+	return max(searchingCount, min(int(status.ConnectedNodeCount)-ownQueryCount, sessionCount+cutOffCount))
 }
 
 // countCutOffNodes returns by how many the nodes that ask a candidate for a leader exceed the ownQueryCount nodes that

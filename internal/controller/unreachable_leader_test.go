@@ -23,8 +23,29 @@ func TestUnreachableLeaderPrefersTheFastestOfEquallyQueriedVoters(t *testing.T) 
 		"more nodes, slow disk": {buildQueriedProbe("c1", 5, slowLatencyUs), buildQueriedProbe("c2", 4, fastLatencyUs), "c1"},
 		"as many as the leader": {buildQueriedProbe("c1", 1, slowLatencyUs), buildQueriedProbe("c2", 1, fastLatencyUs), ""},
 	} {
-		if successor, _, _ := chooseMostQueriedVoter([]memberProbe{test.first, test.second}, sessionCount, nodeCount); successor.GetId() != test.expectedID {
+		if successor, _, _ := chooseMostQueriedVoter([]memberProbe{test.first, test.second}, sessionCount, 0, nodeCount); successor.GetId() != test.expectedID {
 			t.Errorf("%s: successor=%q, expected %q", name, successor.GetId(), test.expectedID)
+		}
+	}
+}
+
+func TestLeaderYieldsToAVoterThatItsOwnNodesReachToo(t *testing.T) {
+	const sessionCount, nodeCount = 4, 6
+	for name, test := range map[string]struct {
+		searchingCount, connectedCount uint32
+		ownQueryCount                  int
+		expectsTransfer                bool
+	}{
+		"all nodes reach the voter":               {2, 6, 0, true},
+		"as many nodes reach the voter":           {2, 4, 0, false},
+		"two nodes have just crashed":             {0, 6, 0, false},
+		"the searching nodes ask the leader too":  {2, 6, 2, false},
+		"a refused node reaches both controllers": {3, 5, 1, false},
+	} {
+		probe := buildQueriedProbe("c1", test.searchingCount, 0)
+		probe.Status.ConnectedNodeCount = test.connectedCount
+		if successor, _, _ := chooseMostQueriedVoter([]memberProbe{probe}, sessionCount, test.ownQueryCount, nodeCount); (successor != nil) != test.expectsTransfer {
+			t.Errorf("%s: successor=%v, expectsTransfer=%t", name, successor, test.expectsTransfer)
 		}
 	}
 }
