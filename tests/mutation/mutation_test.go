@@ -21,7 +21,7 @@ const (
 
 // safetyViolationPattern does not match a build failure, a panic, a liveness failure or a scenario's
 // changed output.
-var safetyViolationPattern = regexp.MustCompile(`.*P[1-8] violated.*`)
+var safetyViolationPattern = regexp.MustCompile(`.*P[1-9] violated.*`)
 
 // patch replaces the only occurrence of original in a file below internal/core.
 type patch struct {

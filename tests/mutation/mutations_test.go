@@ -35,17 +35,17 @@ var mutations = []mutation{
 	{name: "merge records by seq_no alone", seedStep: forkSeedStep, patches: []patch{mergeMutations["order records by seq_no alone"]}},
 	{name: "salvage only the highest seq_no", seedStep: forkSeedStep, patches: []patch{mergeMutations["select the highest seq_no of all"]}},
 	{name: "acknowledge on a removal timeout", patches: []patch{
-		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.hasFailed) || f.addition.stage"},
+		{followerSource, "return f.isRequiredMember() || f.addition.stage", "return (f.isRequiredMember() && !f.hasFailed) || f.addition.stage"},
 	}},
 	{name: "acknowledge around a member on a slow node", seedStep: slowNodeSeedStep, patches: []patch{
-		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.primary.manager.state.IsCopyExcluded(f.primary.config, f.node)) || f.addition.stage"},
+		{followerSource, "return f.isRequiredMember() || f.addition.stage", "return (f.isRequiredMember() && !f.primary.manager.state.IsCopyExcluded(f.primary.config, f.node)) || f.addition.stage"},
 	}},
 	{name: "withdraw the requested addition of a slow copy", scenario: "slow_copy_addition_in_doubt", patches: []patch{
 		{membershipSource, "\t\ta.cancelUnlessRequested()\n\t\treturn", "\t\ta.cancelUnlessRequested()\nif m.state.IsCopyExcluded(p.config, f.node) { a.stage = stageNone }\nreturn"},
 	}},
 	{name: "remove a slow member below min_in_sync_copies", seedStep: slowNodeSeedStep, patches: []patch{
 		{"cluster/slowness.go", "return remainingCount >= shard.MinInSyncCopies &&", "return"},
-		{"cluster/placement.go", "\tremoveFailedMembers(shard)\n", "\tremoveFailedMembers(shard)\n" +
+		{"cluster/placement.go", "\te.removeFailedMembers(shard)\n", "\te.removeFailedMembers(shard)\n" +
 			"shard.InSync = slices.DeleteFunc(shard.InSync, func(member *protocol.Copy) bool { return member.IsFailed && e.IsCopyExcluded(shard, member.NodeId) })\n"},
 	}},
 	{name: "serve a shard whose primary has loaded its snapshot", patches: []patch{
@@ -136,7 +136,7 @@ var mutations = []mutation{
 		{"witness/verifier.go", "if p.round == v.round && p.catalogVersion", "if p.round != 0 && p.catalogVersion"},
 	}},
 	{name: "add a copy before requiring it", patches: []patch{
-		{followerSource, "f.member != nil || f.addition.stage >= stageRequired", "f.member != nil"},
+		{followerSource, "f.isRequiredMember() || f.addition.stage >= stageRequired", "f.isRequiredMember()"},
 	}},
 	{name: "promote an unverified member alone", patches: []patch{
 		{logCopyStateSource, "witnessCount >= min(2, len(shard.InSync))", "witnessCount > 0"},
@@ -291,7 +291,7 @@ var mutations = []mutation{
 			"if p.manager.state.GetRecoveryID() != 0 && p.config.HistoryId != 0 { defer delete(p.latestSeqNos, entry.Key) }"},
 	}},
 	{name: "commit without a member after an accepted data loss", seedStep: forkSeedStep, patches: []patch{
-		{followerSource, "return f.member != nil || f.addition.stage", "return f.member != nil && (f.primary.config.HistoryId == 0 || !f.hasFailed) || f.addition.stage"},
+		{followerSource, "return f.isRequiredMember() || f.addition.stage", "return f.isRequiredMember() && (f.primary.config.HistoryId == 0 || !f.hasFailed) || f.addition.stage"},
 	}},
 	{name: "keep serving after a recovery report", scenario: "recovery_stops_nodes", patches: []patch{
 		{"replication/recovery_report.go", "m.incarnation, isDurable = 0, true", "isDurable = true"},

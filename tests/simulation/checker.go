@@ -115,6 +115,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 		c.recordRestoreChange(previous.GetShard(shard.Id), shard, requestTime)
 		c.recordUnlistedCandidates(previous.GetShard(shard.Id), shard)
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)
+		c.checkRackInvariant(previous, previous.GetShard(shard.Id), shard)
 		c.checkChurn(previous.GetShard(shard.Id), shard)
 		c.recordCatalogChange(previous.GetShard(shard.Id), shard)
 	}
@@ -261,7 +262,7 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 		return
 	}
 	config, fsyncedCopies := p.state.GetShard(stored.shard), history.fsyncedCopies[entry.Position]
-	requiredMembers := config.InSync
+	requiredMembers := slices.DeleteFunc(slices.Clone(config.InSync), func(member *protocol.Copy) bool { return isOptionalMember(p.state, config, member) })
 	// A restoring primary defers applying what it has committed, so a replica can be first, under a configuration with later log copies.
 	others := slices.DeleteFunc(slices.Clone(requiredMembers), (*protocol.Copy).IsPendingLogCopy)
 	isRestored := c.world.options.maxRestoreDuration > 0

@@ -42,6 +42,7 @@ var expectedEvents = []string{
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
 	"log copy verified", "log copy verified after another", "base copy promoted",
 	"slow member substituted", "slow base copy promoted", "slow base copy added back",
+	"second rack regained by a log copy", "log copy kept for its rack",
 	"data loss accepted beside a log copy", "snapshot floor requested",
 	"old disk detected", "several old disks", "displaced directory returned", "registration out of order",
 	"several controllers rolled back", "zone lost", "shard read after a barrier",

@@ -20,16 +20,26 @@ type substitutionTest struct {
 	allowsSharedRack bool
 }
 
+func newSubstitutionTest(base *slowNodeTest) *substitutionTest {
+	s := &substitutionTest{slowNodeTest: base, originalCopies: map[protocol.CopyID]bool{}, rebuiltCopies: map[protocol.CopyID]bool{}}
+	for shard := range s.checker.state.IterateShards {
+		for listed := range shard.IterateCopies {
+			s.originalCopies[listed.Id] = true
+		}
+	}
+	return s
+}
+
 func runSubstitutionTest(t *testing.T, rebuildDelay time.Duration, run func(*substitutionTest)) {
 	t.Helper()
+	runSubstitutionTestWithOptions(t, func(o *options) { o.leader.RebuildDelay = rebuildDelay }, run)
+}
+
+func runSubstitutionTestWithOptions(t *testing.T, adjustOptions func(*options), run func(*substitutionTest)) {
+	t.Helper()
 	t.Parallel()
-	runSlowNodeTest(t, func(o *options) { o.nodeCount, o.leader.RebuildDelay = 9, rebuildDelay }, func(base *slowNodeTest) {
-		s := &substitutionTest{slowNodeTest: base, originalCopies: map[protocol.CopyID]bool{}, rebuiltCopies: map[protocol.CopyID]bool{}}
-		for shard := range s.checker.state.IterateShards {
-			for listed := range shard.IterateCopies {
-				s.originalCopies[listed.Id] = true
-			}
-		}
+	runSlowNodeTest(t, func(o *options) { o.nodeCount = 9; adjustOptions(o) }, func(base *slowNodeTest) {
+		s := newSubstitutionTest(base)
 		for _, index := range []int{2, 5, 8} {
 			s.stopMachine(s.nodes[index].machine, false)
 		}

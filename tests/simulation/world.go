@@ -150,6 +150,7 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	runAnotherCluster(forkSeedInterval, drawForkOptions)
 	runAnotherCluster(logCopySeedInterval, drawLogCopyOptions)
 	runAnotherCluster(substitutionSeedInterval, drawSubstitutionOptions)
+	runAnotherCluster(twoRackSeedInterval, drawTwoRackOptions)
 	return eventCounts, err
 }
 

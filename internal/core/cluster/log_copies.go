@@ -34,11 +34,6 @@ func countCompleteMembers(shard *protocol.Shard) uint32 {
 	return uint32(len(shard.InSync) - countCopies(shard.InSync, (*protocol.Copy).GetIsLogCopy))
 }
 
-// HasEnoughCompleteMembers reports whether the shard would accept writes without any log copy.
-func HasEnoughCompleteMembers(shard *protocol.Shard) bool {
-	return countCopies(shard.InSync, func(member *protocol.Copy) bool { return !member.IsLogCopy && !member.IsFailed }) >= int(shard.MinInSyncCopies)
-}
-
 // CanPlaceLogCopy reports whether node has neither a member nor a base copy, which may become a member.
 func CanPlaceLogCopy(shard *protocol.Shard, node protocol.NodeID) bool {
 	return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.BaseCopies, node) < 0
@@ -65,13 +60,13 @@ func (e *editor) addLogCopies(shard *protocol.Shard, change *protocol.ShardChang
 	}
 }
 
-// updateBaseCopies follows the replacement of the members previous by shard.InSync. Once enough complete members work,
+// updateBaseCopies follows the replacement of the members previous by shard.InSync. Once the complete members suffice,
 // it unlists the log copies and releases the base copies. Until then, each removed complete member becomes a base copy.
-func updateBaseCopies(shard *protocol.Shard, previous []*protocol.Copy) {
+func (e *editor) updateBaseCopies(shard *protocol.Shard, previous []*protocol.Copy) {
 	if !shard.UsesLogCopies() {
 		return
 	}
-	if HasEnoughCompleteMembers(shard) {
+	if !e.needsLogCopies(shard) {
 		shard.InSync, shard.LogStart, shard.BaseCopies = slices.DeleteFunc(shard.InSync, (*protocol.Copy).GetIsLogCopy), nil, nil
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 // Every change to a shard keeps these invariants:
 //   - in_sync has at least min_in_sync_copies members, the primary and any successor among them, on distinct nodes;
+//   - from VersionTwoRacks on, in_sync shrinks to one rack only while no other rack has an eligible node;
 //   - recovering has at most one copy per node, with only id and node_id set;
 //   - a node has both a member and a recovering copy only while that member awaits its replacement;
 //   - log copies and base copies exist only while log_start is set, and no node has both a member and a base copy.
@@ -59,7 +60,7 @@ func (e *editor) changeShard(change *protocol.ShardChange) *protocol.ChangeResul
 			e.rebuildCopy(shard, id)
 		}
 	}
-	removeFailedMembers(shard)
+	e.removeFailedMembers(shard)
 	e.raiseMinInSyncCopies(shard)
 	return nil
 }
@@ -102,17 +103,16 @@ func markFailed(shard *protocol.Shard, ids ...protocol.CopyID) {
 	}
 }
 
-// removeFailedMembers moves all failed members to recovering if min_in_sync_copies others remain.
+// removeFailedMembers moves all failed members to recovering if the others suffice.
 // Removing only some of them would release no write, and would leave fewer promotable copies.
-func removeFailedMembers(shard *protocol.Shard) {
-	retainMembers(shard, func(member *protocol.Copy) bool { return !member.IsFailed })
+func (e *editor) removeFailedMembers(shard *protocol.Shard) {
+	e.retainMembers(shard, func(member *protocol.Copy) bool { return !member.IsFailed })
 }
 
-// retainMembers moves the members for which isRetained is false to recovering, unless fewer than
-// min_in_sync_copies would remain. A log copy is unlisted instead.
-func retainMembers(shard *protocol.Shard, isRetained func(*protocol.Copy) bool) {
-	retained := slices.DeleteFunc(slices.Clone(shard.InSync), func(member *protocol.Copy) bool { return !isRetained(member) })
-	if len(retained) < int(shard.MinInSyncCopies) {
+// retainMembers moves the members that SelectRetainedMembers omits to recovering. A log copy is unlisted instead.
+func (e *editor) retainMembers(shard *protocol.Shard, isRetained func(*protocol.Copy) bool) {
+	retained, isAllowed := e.SelectRetainedMembers(shard, isRetained)
+	if !isAllowed {
 		return
 	}
 	for _, member := range shard.InSync {
@@ -122,7 +122,7 @@ func retainMembers(shard *protocol.Shard, isRetained func(*protocol.Copy) bool) 
 	}
 	previous := shard.InSync
 	shard.InSync = retained
-	updateBaseCopies(shard, previous)
+	e.updateBaseCopies(shard, previous)
 }
 
 // rebuildCopy starts an empty recovering copy on the node of copy id, which must not be the primary.
@@ -162,7 +162,7 @@ func (e *editor) reportDamage(report *protocol.DamageReport) *protocol.ChangeRes
 	// A damaged primary or successor stays until a promotion replaces it.
 	if report.CopyId != shard.PrimaryCopyId && report.CopyId != shard.SuccessorCopyId {
 		e.rebuildCopy(shard, report.CopyId)
-		removeFailedMembers(shard)
+		e.removeFailedMembers(shard)
 	}
 	return nil
 }

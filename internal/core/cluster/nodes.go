@@ -50,6 +50,7 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	e.lastIncarnation++
 	node := proto.CloneOf(request)
 	node.Incarnation, node.IsAlive, node.IsDraining, node.IsReplaced = e.lastIncarnation, true, isDraining, false
+	node.IsImpaired = false
 	if !e.isReplayBefore(Version4) {
 		e.judgeDirectory(node)
 	}
@@ -62,8 +63,9 @@ func (e *editor) setLiveness(request *protocol.Liveness) *protocol.ChangeResult 
 	if node == nil || node.IsReplaced || node.Incarnation != request.Incarnation {
 		return refuseInvalid("incarnation %d of node %d is not current", request.GetIncarnation(), request.GetNodeId())
 	}
-	if node.IsAlive != request.IsAlive {
-		e.editNode(node.Id).IsAlive = request.IsAlive
+	if isImpaired := request.IsImpaired && e.HasVersion(VersionTwoRacks); node.IsAlive != request.IsAlive || node.IsImpaired != isImpaired {
+		node = e.editNode(node.Id)
+		node.IsAlive, node.IsImpaired = request.IsAlive, isImpaired
 	}
 	return nil
 }

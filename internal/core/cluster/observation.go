@@ -71,7 +71,8 @@ func (o *Observation) classifyByState(shard *protocol.Shard) ShardService {
 	hasUnusableDisk := slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
 		return o.IsMemberWorking(member) && (o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || o.HungNodes[member.NodeId])
 	})
-	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasUnusableDisk && o.CountWorkingMembers(shard) >= int(shard.MinInSyncCopies)}
+	_, hasEnoughMembers := o.SelectRetainedMembers(shard, o.IsMemberWorking)
+	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasUnusableDisk && hasEnoughMembers}
 }
 
 // isInDoubt reports whether a member is on a node that is listed as down. Such a member works if its primary reaches it.

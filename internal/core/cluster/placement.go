@@ -24,7 +24,7 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 	}
 	shard = e.editShard(shard)
 	markFailed(shard, placement.FailedCopyIds...)
-	removeFailedMembers(shard)
+	e.removeFailedMembers(shard)
 	for _, id := range placement.DroppedCopyIds {
 		e.dropCopy(shard, id)
 	}
@@ -58,10 +58,15 @@ func (e *editor) placeInitialCopies(shard *protocol.Shard, nodes []protocol.Node
 	if len(nodes) < int(shard.MinInSyncCopies) {
 		return refuseInvalid("shard %d needs %d initial nodes, got %d", shard.Id, shard.MinInSyncCopies, len(nodes))
 	}
+	var planned []*protocol.Copy
 	for index, node := range nodes {
 		if !e.IsNodeAlive(node) || slices.Contains(nodes[:index], node) {
 			return refuseInvalid("initial node %d of shard %d is not alive, or is repeated", node, shard.Id)
 		}
+		planned = append(planned, &protocol.Copy{NodeId: node})
+	}
+	if e.violatesRackInvariant(shard, planned) {
+		return refuseInvalid("initial nodes %v of shard %d share a rack, although another rack has an eligible node", nodes, shard.Id)
 	}
 	shard = e.editShard(shard)
 	for _, node := range nodes {
@@ -77,7 +82,7 @@ func (e *editor) dropCopy(shard *protocol.Shard, id protocol.CopyID) {
 	hasID := func(listed *protocol.Copy) bool { return listed.Id == id }
 	shard.Recovering = slices.DeleteFunc(shard.Recovering, hasID)
 	remaining := &protocol.Shard{InSync: slices.DeleteFunc(slices.Clone(shard.InSync), hasID)}
-	if id != shard.PrimaryCopyId && e.CountStartedCopies(remaining) >= int(shard.MinInSyncCopies) {
+	if id != shard.PrimaryCopyId && e.CountStartedCopies(remaining) >= int(shard.MinInSyncCopies) && !e.violatesRackInvariant(shard, remaining.InSync) {
 		shard.InSync = remaining.InSync
 	}
 }

@@ -125,7 +125,7 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 			member.IsFailed = false
 		}
 	}
-	retainMembers(shard, func(member *protocol.Copy) bool { return findReply(promotion.Replies, member.Id) != nil })
+	e.retainMembers(shard, func(member *protocol.Copy) bool { return findReply(promotion.Replies, member.Id) != nil })
 	return nil
 }
 

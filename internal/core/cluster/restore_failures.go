@@ -69,7 +69,7 @@ func (e *editor) excludeRestoringMember(report *protocol.RestoreReport) *protoco
 	}
 	if hasReplacements || e.IsSpareMember(shard, report.ExcludedCopyId) {
 		markFailed(shard, report.ExcludedCopyId)
-		removeFailedMembers(shard)
+		e.removeFailedMembers(shard)
 	}
 	e.addRecoveringCopies(shard, report.ReplacementNodeIds)
 	return nil

@@ -96,6 +96,11 @@ func (d *Detector) wasPeerSilent(observer, peer *NodeMonitor, startTime time.Dur
 	return exists && reportTime >= startTime-2*linkmonitor.SilenceReportInterval
 }
 
+// IsPeerSilent reports whether the node observerID currently has no path to peerID.
+func (d *Detector) IsPeerSilent(observerID, peerID protocol.NodeID) bool {
+	return d.wasPeerSilent(d.monitors[observerID], d.monitors[peerID], d.now)
+}
+
 // recordBlockedRecovery takes observer's report of an unresponsive node as evidence of that node's isolation, if
 // it blocks a recovery from observer. A node that leads no replicas makes no removal requests that would reveal it.
 func (d *Detector) recordBlockedRecovery(observer, reported *NodeMonitor) {
@@ -119,8 +124,8 @@ func (d *Detector) recordBlockedRecovery(observer, reported *NodeMonitor) {
 	}
 }
 
-// isRecoveryBlocked reports whether reported leads no started replica, and has a recovering copy whose primary
-// is on observer and has lost no member on a healthy node.
+// isRecoveryBlocked reports whether reported leads no started replica, and has a recovering copy or a failed member whose primary
+// is on observer and has lost no member on another healthy node. A failed member counts only if the rack invariant alone keeps it.
 func (d *Detector) isRecoveryBlocked(observer, reported *NodeMonitor) bool {
 	isBlocked := false
 	for id := range d.planner.IterateShardsOnNode(reported.Record.Id) {
@@ -130,9 +135,14 @@ func (d *Detector) isRecoveryBlocked(observer, reported *NodeMonitor) bool {
 				return false
 			}
 		case observer.Record.Id:
-			isBlocked = isBlocked ||
-				slices.ContainsFunc(shard.GetRecovering(), func(listed *protocol.Copy) bool { return listed.NodeId == reported.Record.Id }) &&
-					!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.IsFailed && d.monitors[member.NodeId].Status.IsHealthy })
+			isOnReported := func(listed *protocol.Copy) bool { return listed.NodeId == reported.Record.Id }
+			isKeptForRack := func(member *protocol.Copy) bool {
+				return member.IsFailed && isOnReported(member) && d.HasMinInSyncWithout(shard, reported)
+			}
+			isBlocked = isBlocked || (slices.ContainsFunc(shard.GetRecovering(), isOnReported) || slices.ContainsFunc(shard.InSync, isKeptForRack)) &&
+				!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+					return member.IsFailed && !isKeptForRack(member) && d.monitors[member.NodeId].Status.IsHealthy
+				})
 		}
 	}
 	return isBlocked

@@ -86,11 +86,13 @@ type nodeHistory struct {
 	stopDeadline time.Duration
 	hasStopped   bool
 	isolation    isolationEvidence
+	// stallEndTime is when the last report of RecordStalledNodes expires.
+	stallEndTime time.Duration
 }
 
 func (h *nodeHistory) resetIncarnationHistory() {
 	h.readmissionTime, h.stopDeadline, h.hasStopped, h.isolation = 0, 0, false, isolationEvidence{}
-	h.lacksState, h.firstStateDeadline = false, 0
+	h.lacksState, h.firstStateDeadline, h.stallEndTime = false, 0, 0
 	h.damageBackoff, h.damageBackoffEndTime = 0, 0
 }
 

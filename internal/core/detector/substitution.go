@@ -105,7 +105,7 @@ func (d *Detector) hasSubstitutableShard(monitor *NodeMonitor) bool {
 
 // canSubstitute reports whether the shard needs the node's complete copy for min_in_sync_copies, and a log copy can replace it.
 // The copy is needed as a member if another member is about to leave, if the log copy is slow too, or if the other members
-// are in one rack, or would be once a new member has released the log copy.
+// are in one rack.
 func (d *Detector) canSubstitute(shard *protocol.Shard, monitor *NodeMonitor) bool {
 	id := monitor.Record.Id
 	completeCount := 0
@@ -116,22 +116,12 @@ func (d *Detector) canSubstitute(shard *protocol.Shard, monitor *NodeMonitor) bo
 			return false
 		case other.Status.IsUp && d.state.IsCopyStarted(member):
 			completeCount++
-			if other.Record.Rack != monitor.Record.Rack && d.hasReceiverInRack(shard, other.Record.Rack) {
-				return false
-			}
 		}
 	}
 	if shard.UsesLogCopies() && d.state.NeedsRackOfNode(shard, id, func(member *protocol.Copy) bool { return member.NodeId != id }) {
 		return false
 	}
 	return completeCount > 0 && completeCount < int(shard.MinInSyncCopies) && d.planner.CanSubstituteLogCopies(shard, id)
-}
-
-func (d *Detector) hasReceiverInRack(shard *protocol.Shard, rack string) bool {
-	return slices.ContainsFunc(shard.Recovering, func(listed *protocol.Copy) bool {
-		receiver := d.monitors[listed.NodeId]
-		return receiver.Status.IsUp && receiver.Record.Rack == rack
-	})
 }
 
 // admitSubstitution reports whether log copies may replace one more node. At the limit, it ends the

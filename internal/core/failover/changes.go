@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
@@ -21,6 +22,7 @@ func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardCh
 	if l.state.FindPrimaryNode(shard).GetId() == node && shard.ConfigVersion == change.ConfigVersion && shard.PrimaryTerm == change.PrimaryTerm {
 		l.shardChanges[shard.Id] = change
 		l.detector.RecordRemovalRequest(shard, change)
+		l.detector.RecordStalledNodes(node, change.StalledNodeIds)
 		l.hasNewWork = true
 	}
 }
@@ -60,10 +62,11 @@ func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
 		if change := monitor.GetSlownessChange(); change != nil {
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetSlowness{SetSlowness: change}})
 		}
+		isImpaired := l.detector.IsImpaired(monitor) && l.state.HasVersion(cluster.VersionTwoRacks)
 		switch record := monitor.Record; {
-		case record.IsAlive != monitor.Status.IsUp:
+		case record.IsAlive != monitor.Status.IsUp || record.IsAlive && record.IsImpaired != isImpaired:
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetLiveness{
-				SetLiveness: &protocol.Liveness{NodeId: record.Id, Incarnation: record.Incarnation, IsAlive: monitor.Status.IsUp},
+				SetLiveness: &protocol.Liveness{NodeId: record.Id, Incarnation: record.Incarnation, IsAlive: monitor.Status.IsUp, IsImpaired: isImpaired},
 			}})
 		case record.IsReplaced && len(l.planner.ListShardsOnNode(record.Id)) == 0 && !l.catalog.mayAwaitNode(record):
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_DeleteReplacedNode{DeleteReplacedNode: record.Id}})

@@ -141,12 +141,15 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 	if state.Version != delta.Version || state.Version <= l.state.Version {
 		invariant.ReportViolation("state version %d with delta version %d follows version %d", state.Version, delta.Version, l.state.Version)
 	}
-	hasNewVersion := state.ClusterVersion != l.state.ClusterVersion
+	// A new version may have a way to repair a shard, and any node can be the eligible one that the rack invariant waits for.
+	affectsAllShards := state.ClusterVersion != l.state.ClusterVersion || slices.ContainsFunc(delta.Nodes, func(node *protocol.Node) bool {
+		return cluster.IsNodeUsable(l.state.Nodes[node.Id]) && !cluster.IsNodeUsable(node)
+	})
 	l.state = state
 	l.planner.UpdateState(state, delta)
-	if hasNewVersion {
+	if affectsAllShards {
 		for _, id := range l.planner.ListUnsettledShards() {
-			l.dirtyShards[id] = true // The new version may have a way to repair it.
+			l.dirtyShards[id] = true
 		}
 	}
 	l.catalog.trackCatalogDelta(delta)

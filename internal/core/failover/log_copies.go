@@ -18,12 +18,14 @@ func (l *Leader) placeLogCopies(change *protocol.ShardChange) *protocol.ShardCha
 	}
 	shard := l.state.GetShard(change.ShardId)
 	change = proto.CloneOf(change)
-	change.LogCopyNodeIds = l.planner.PlanLogCopies(shard, change.Removals)
+	failedIDs, primaryNode := slices.Clone(change.Removals), shard.ResolveHandoff().GetPrimary().NodeId
 	for _, member := range shard.InSync {
-		if len(change.LogCopyNodeIds) > 0 && member.IsLogCopy && l.detector.GetNode(member.NodeId).Status.IsDiskFull {
-			change.Removals = append(change.Removals, member.Id)
+		if member.IsPendingLogCopy() && l.detector.IsPeerSilent(primaryNode, member.NodeId) {
+			failedIDs = append(failedIDs, member.Id)
 		}
 	}
+	nodeIDs, replacedIDs := l.planner.PlanLogCopies(shard, failedIDs)
+	change.LogCopyNodeIds, change.Removals = nodeIDs, append(change.Removals, replacedIDs...)
 	if len(change.LogCopyNodeIds)+len(change.Additions)+len(change.Removals)+len(change.Rebuilds) == 0 && shard.SuccessorCopyId == 0 {
 		return nil
 	}

@@ -28,26 +28,35 @@ type clusterView struct {
 	skipsBatchInterval bool
 }
 
-// listRemovableMembers returns the members that are failed, down or needless log copies, if marking them as failed
-// changes the shard, or else a slow member that it can spare. Without a primary nothing is removed, so that every member stays promotable.
+// listRemovableMembers returns the members that are failed or down, if marking them as failed changes the shard, or else a needless
+// log copy or a slow member that it can spare. Without a primary nothing is removed, so that every member stays promotable.
 func (v *clusterView) listRemovableMembers(shard *protocol.Shard) (ids []protocol.CopyID) {
 	if !v.detector.IsPrimaryUp(shard) {
 		return nil
 	}
 	hasUnmarkedMember := false
 	for _, member := range shard.InSync {
-		if member.IsFailed || member.IsLogCopy && cluster.HasEnoughCompleteMembers(shard) || !v.detector.GetNode(member.NodeId).Status.IsUp {
+		if member.IsFailed || !v.detector.GetNode(member.NodeId).Status.IsUp {
 			ids = append(ids, member.Id)
 			hasUnmarkedMember = hasUnmarkedMember || !member.IsFailed
 		}
 	}
 	if ids == nil {
+		if needless := v.state.FindNeedlessLogCopy(shard); needless != nil {
+			return []protocol.CopyID{needless.Id}
+		}
 		return v.findExcludedMember(shard)
 	}
-	if !hasUnmarkedMember && len(shard.InSync)-len(ids) < int(shard.MinInSyncCopies) {
+	if !hasUnmarkedMember && !v.canRemoveFailedMembers(shard) {
 		return nil
 	}
 	return ids
+}
+
+// canRemoveFailedMembers reports whether the state machine would remove a member that is marked as failed.
+func (v *clusterView) canRemoveFailedMembers(shard *protocol.Shard) bool {
+	retained, _ := v.state.SelectRetainedMembers(shard, func(member *protocol.Copy) bool { return !member.IsFailed })
+	return len(retained) < len(shard.InSync)
 }
 
 // findExcludedMember returns at most one member, since IsCopyExcluded counts on all others.

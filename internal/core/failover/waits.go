@@ -71,6 +71,8 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 		return r.describeMissingPrimary(shard)
 	case !r.detector.HasMinInSyncWithout(shard, nil):
 		return fmt.Sprintf("refuses writes: fewer than min_in_sync_copies=%d copies work; %s", shard.MinInSyncCopies, r.describeRepair(shard))
+	case r.isBlockedByRackInvariant(shard):
+		return "refuses writes: its working copies share a rack, and it waits for a copy in another; " + r.describeRepair(shard)
 	case shard.UsesLogCopies():
 		holders := r.listNodeNames(shard.InSync, func(_ *detector.NodeMonitor, member *protocol.Copy) bool { return member.IsLogCopy })
 		return fmt.Sprintf("%d of %d copies are in sync, beside a log copy on %s; %s", startedCount, shard.TargetCopyCount, holders, r.describeRepair(shard.OmitLogCopies()))
@@ -84,6 +86,12 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 		return "moves a copy; " + reason
 	}
 	return ""
+}
+
+// isBlockedByRackInvariant requires min_in_sync_copies members that are not failed.
+func (r *waitReporter) isBlockedByRackInvariant(shard *protocol.Shard) bool {
+	_, isAllowed := r.state.SelectRetainedMembers(shard, func(member *protocol.Copy) bool { return !member.IsFailed })
+	return !isAllowed
 }
 
 func (r *waitReporter) isCatchingUp(monitor *detector.NodeMonitor, listed *protocol.Copy) bool {

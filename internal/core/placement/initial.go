@@ -129,10 +129,15 @@ func (p *Planner) planInitialCopies(plan *Plan, shard *protocol.Shard, ring []*n
 		}
 	}
 	for len(chosen) < int(shard.TargetCopyCount) {
-		target := p.findTarget(targetQuery{
+		query := targetQuery{
 			index: index, excluded: chosen, retainedNodes: chosen,
 			allowsSharedRack: p.allowsSharedRack(shard, len(chosen)), maxIncomingCount: math.MaxInt,
-		})
+		}
+		target := p.findTarget(query)
+		if (target == nil || containsRack(chosen, target.record.Rack)) && p.lacksSecondRack(shard.Id, chosen) {
+			query.allowsSlowNode = true
+			target = p.findTarget(query)
+		}
 		if target == nil {
 			break
 		}

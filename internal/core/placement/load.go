@@ -198,6 +198,8 @@ type targetQuery struct {
 	excluded []*nodeEntry
 	// retainedNodes hold the copies that stay, whose racks the new copy avoids.
 	retainedNodes []*nodeEntry
+	// avoidedRackNodes rule out their racks.
+	avoidedRackNodes []*nodeEntry
 	// allowsSharedRack accepts a retained node's rack if no other is possible.
 	allowsSharedRack bool
 	allowsSlowNode   bool
@@ -284,7 +286,8 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 		}
 		utilization := node.getUtilization(query.size)
 		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || query.maxUtilization > 0 && utilization > query.maxUtilization ||
-			query.maxTraffic > 0 && float64(node.traffic+query.traffic) > query.maxTraffic || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
+			query.maxTraffic > 0 && float64(node.traffic+query.traffic) > query.maxTraffic || slices.Contains(query.excluded, node) ||
+			containsRack(query.avoidedRackNodes, node.record.Rack) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
 			continue
 		}
 		penalty := 2 * getRackConflict(node, query.retainedNodes)

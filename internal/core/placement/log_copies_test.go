@@ -37,7 +37,7 @@ func TestLogCopyPrefersASlowNodeToTheRackOfThePrimary(t *testing.T) {
 	slowCondition := healthyCondition
 	slowCondition.IsSlow = true
 	f.planner.SetNodeCondition(5, slowCondition)
-	if nodeIDs := f.planner.PlanLogCopies(f.state.GetShard(1), nil); !slices.Equal(nodeIDs, []protocol.NodeID{5}) {
+	if nodeIDs, _ := f.planner.PlanLogCopies(f.state.GetShard(1), nil); !slices.Equal(nodeIDs, []protocol.NodeID{5}) {
 		t.Errorf("nodeIDs=%v, expected node 5", nodeIDs)
 	}
 }

@@ -67,8 +67,8 @@ func (p *Planner) listQueuedUnplacedShards(isBusy func(protocol.ShardID) bool) [
 
 // copySummary classifies a shard's copies.
 type copySummary struct {
-	// usableCount counts the working members, and the copies that are being recovered or may soon be.
-	usableCount int
+	// usableNodes has one element for each working member, and each copy that is being recovered or may soon be.
+	usableNodes []*nodeEntry
 	// finalNodes hold the started members that need not move.
 	finalNodes []*nodeEntry
 	// retainedNodes hold the copies that count toward the target: those that need not move and are
@@ -85,7 +85,7 @@ func (p *Planner) classifyCopies(shard *protocol.Shard) copySummary {
 			isUsable = node.condition.IsUp && !listed.IsFailed && !listed.IsDamaged
 		}
 		if isUsable || p.awaitsCatchUp(shard.Id, listed) {
-			result.usableCount++
+			result.usableNodes = append(result.usableNodes, node)
 		}
 		if node.record.IsDraining || node == p.shards[shard.Id].moveSource {
 			continue
@@ -143,6 +143,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 		surplus := p.chooseSurplusMember(shard)
 		switch node := p.nodes[surplus.NodeId]; {
 		case surplus.Id == shard.PrimaryCopyId: // It waits until planPrimaryMove has handed it off.
+		case p.needsMemberForRack(shard.Id, surplus): // It waits for a replacement in another rack.
 		case addsRack(node) && !node.condition.IsDiskFull, isKeptAsFallback(node, copies): // It stays as a recovering copy.
 			placement.FailedCopyIds = append(placement.FailedCopyIds, surplus.Id)
 		default:
@@ -175,12 +176,12 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 	entry := p.shards[shard.Id]
 	for {
 		recoveryLimit := p.options.MaxRecoveriesPerNode
-		if copies.usableCount < int(shard.MinInSyncCopies) {
+		if len(copies.usableNodes) < int(shard.MinInSyncCopies) || p.needsUrgentCopyForRack(shard.Id, copies.usableNodes) {
 			recoveryLimit *= urgentRecoveryFactor
 		} else if targetCount := int(shard.TargetCopyCount); len(copies.retainedNodes) >= targetCount &&
 			countDistinctRacks(copies.retainedNodes) >= min(targetCount, p.rackCount) {
 			return nodeIDs
-		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() || p.drainAwaitsBaseCopy(shard.Id) {
+		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() {
 			return nodeIDs
 		} else if p.hasInheritedShards && len(shard.Recovering) == 0 && entry.primary.disk == nil && p.awaitsDiskReports() {
 			return nodeIDs // The missing copy may have left for lack of space, and its size is not known yet.
@@ -197,7 +198,7 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 		}
 		entry.setNextSender(nextSender)
 		p.countNewCopy(shard.Id, target)
-		copies.usableCount++
+		copies.usableNodes = append(copies.usableNodes, target)
 		copies.retainedNodes = append(copies.retainedNodes, target)
 		nodeIDs = append(nodeIDs, target.record.Id)
 	}
@@ -208,39 +209,42 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	query := targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
 		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size, traffic: entry.traffic.writeRate,
-		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
+		ownReservation: entry.reservation, ignoresReservations: len(copies.usableNodes) < int(shard.MinInSyncCopies),
 	}
-	if copies.usableCount < int(shard.MinInSyncCopies) {
+	if len(copies.usableNodes) < int(shard.MinInSyncCopies) {
 		// The new copy will acknowledge writes beside the working members, so their racks weigh twice.
 		query.retainedNodes = slices.Concat(copies.retainedNodes, copies.finalNodes)
 	}
 	query.avoidsFullNodes = size > 0 && !query.ignoresReservations
 	query.leavesHeadroom = !p.waitsForFullMember(shard)
 	query.avoidsBackoff = shard.TargetCopyCount == 1
-	target := p.findTarget(query)
-	if copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
-		return target
+	if p.lacksSecondRack(shard.Id, copies.usableNodes) {
+		otherRackQuery := query
+		otherRackQuery.avoidedRackNodes, otherRackQuery.allowsSharedRack = copies.usableNodes, true
+		// A copy in the same rack helps only a shard that is below its minimum or its target.
+		if target, isPossible := p.findTargetOrSlowNode(otherRackQuery); isPossible ||
+			len(copies.usableNodes) >= int(shard.MinInSyncCopies) && len(copies.retainedNodes) >= int(shard.TargetCopyCount) {
+			return target
+		}
 	}
-	// A missing copy goes to a slow node for a second rack, or if waiting for the other nodes' recoveries would not help.
-	eventualTarget := target
-	if query.maxIncomingCount = math.MaxInt; target == nil {
-		eventualTarget = p.findTarget(query)
+	if len(copies.usableNodes) >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
+		return p.findTarget(query)
 	}
-	if eventualTarget != nil && !p.needsRackOfSlowNode(shard, copies, query, eventualTarget) {
-		return target
-	}
-	query.maxIncomingCount, query.allowsSlowNode = maxIncomingCount, true
-	return p.findTarget(query)
+	target, _ := p.findTargetOrSlowNode(query)
+	return target
 }
 
-// needsRackOfSlowNode reports whether target, the result of query, is in the only rack with working members, and a slow node in
-// another rack could take the copy. A copy on target would release a log copy on that node, and writes would then reach one rack.
-func (p *Planner) needsRackOfSlowNode(shard *protocol.Shard, copies copySummary, query targetQuery, target *nodeEntry) bool {
-	if shard.MinInSyncCopies < 2 || countDistinctRacks(copies.finalNodes) != 1 || !containsRack(copies.finalNodes, target.record.Rack) {
-		return false
+// findTargetOrSlowNode returns a slow node only if waiting for the other nodes' recoveries would not help.
+// isPossible is also true for a nil target if such a wait would help.
+func (p *Planner) findTargetOrSlowNode(query targetQuery) (target *nodeEntry, isPossible bool) {
+	for _, query.allowsSlowNode = range [...]bool{false, true} {
+		eventualQuery := query
+		eventualQuery.maxIncomingCount = math.MaxInt
+		if target = p.findTarget(query); target != nil || p.findTarget(eventualQuery) != nil {
+			return target, true
+		}
 	}
-	query.allowsSlowNode = true
-	return getRackConflict(p.findTarget(query), query.retainedNodes) < getRackConflict(target, query.retainedNodes)
+	return nil, false
 }
 
 // allowsRepairInSharedRack is false if the shard lacks only a rack, or the copies of lost racks.
@@ -249,7 +253,7 @@ func (p *Planner) needsRackOfSlowNode(shard *protocol.Shard, copies copySummary,
 // isolated rack would remove both from in_sync.
 func (p *Planner) allowsRepairInSharedRack(shard *protocol.Shard, copies copySummary) bool {
 	retainedCount := len(copies.retainedNodes)
-	if copies.usableCount >= int(shard.MinInSyncCopies) &&
+	if len(copies.usableNodes) >= int(shard.MinInSyncCopies) &&
 		(retainedCount >= int(shard.TargetCopyCount) || retainedCount-p.countNodesInLostRacks(copies.retainedNodes) >= p.getLiveCopyTarget(shard)) {
 		return false
 	}
@@ -260,7 +264,7 @@ func (p *Planner) allowsRepairInSharedRack(shard *protocol.Shard, copies copySum
 			promotableCount++
 		}
 	}
-	return promotableCount < 2 && p.allowsSharedRack(shard, copies.usableCount)
+	return promotableCount < 2 && p.allowsSharedRack(shard, len(copies.usableNodes))
 }
 
 // findEventualTarget returns the node that takes a copy once the rebuild delay and the running recoveries have ended.

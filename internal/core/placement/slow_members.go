@@ -9,8 +9,8 @@ import (
 )
 
 // listSubstituteNodes returns the nodes whose log copy would serve the shard as well as the copy on replacedID, and how many
-// members the shard lacks without that copy. They share no more racks with the other working members, and are slow only if allowsSlowNode.
-func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol.NodeID, allowsSlowNode bool) (nodes []*nodeEntry, missingCount int) {
+// members the shard lacks without that copy. They share no more racks with the other working members, and are not slow.
+func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol.NodeID) (nodes []*nodeEntry, missingCount int) {
 	var workingNodes []*nodeEntry
 	isPossible := !shard.IsRestoring
 	for _, member := range shard.InSync {
@@ -24,7 +24,7 @@ func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol
 	}
 	maxConflict := getRackConflict(p.nodes[replacedID], workingNodes)
 	for _, node := range p.nodeList {
-		if node.record.Id != replacedID && node.acceptsCopies() && (allowsSlowNode || !node.condition.IsSlow) && cluster.CanPlaceLogCopy(shard, node.record.Id) &&
+		if node.record.Id != replacedID && node.acceptsCopies() && !node.condition.IsSlow && cluster.CanPlaceLogCopy(shard, node.record.Id) &&
 			getRackConflict(node, workingNodes) <= maxConflict {
 			nodes = append(nodes, node)
 		}
@@ -34,66 +34,36 @@ func (p *Planner) listSubstituteNodes(shard *protocol.Shard, replacedID protocol
 
 // CanSubstituteLogCopies reports whether the shard has, or can get, the log copies that it needs without its copy on node.
 func (p *Planner) CanSubstituteLogCopies(shard *protocol.Shard, node protocol.NodeID) bool {
-	nodes, missingCount := p.listSubstituteNodes(shard, node, false)
+	nodes, missingCount := p.listSubstituteNodes(shard, node)
 	return len(nodes) >= missingCount
 }
 
 // PlanSubstitute returns the node of the one log copy that replaces the member on replacedID, or zero.
+// A node that sheds primaries gets fewer log copies.
 func (p *Planner) PlanSubstitute(shard *protocol.Shard, replacedID protocol.NodeID) protocol.NodeID {
-	nodes, missingCount := p.listSubstituteNodes(shard, replacedID, false)
-	if missingCount != 1 {
-		return 0
-	}
-	return p.chooseSubstitute(shard, nodes)
-}
-
-// PlanRelocation returns a node in another rack for the log copy on replacedID, if all members work and share one rack, or zero.
-// The rack takes precedence over slowness, as in PlanLogCopies.
-func (p *Planner) PlanRelocation(shard *protocol.Shard, replacedID protocol.NodeID) protocol.NodeID {
-	rack := p.nodes[replacedID].record.Rack
-	if slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		return !p.state.IsMemberWorking(member) || p.nodes[member.NodeId].record.Rack != rack
-	}) {
-		return 0
-	}
-	nodes, missingCount := p.listSubstituteNodes(shard, replacedID, true)
-	if missingCount != 1 {
-		return 0
-	}
-	return p.chooseSubstitute(shard, slices.DeleteFunc(nodes, func(node *nodeEntry) bool { return node.record.Rack == rack }))
-}
-
-// chooseSubstitute returns zero without nodes. A node that sheds primaries gets fewer log copies.
-func (p *Planner) chooseSubstitute(shard *protocol.Shard, nodes []*nodeEntry) protocol.NodeID {
-	if len(nodes) == 0 {
+	nodes, missingCount := p.listSubstituteNodes(shard, replacedID)
+	if missingCount != 1 || len(nodes) == 0 {
 		return 0
 	}
 	getCost := func(node *nodeEntry) int { return (node.logCopyCount + 1) * (int(node.condition.ShedLevel) + 1) }
-	best := slices.MinFunc(nodes, func(a, b *nodeEntry) int {
-		return cmp.Or(compareBools(a.condition.IsSlow, b.condition.IsSlow), cmp.Compare(getCost(a), getCost(b)))
-	})
+	best := slices.MinFunc(nodes, func(a, b *nodeEntry) int { return cmp.Compare(getCost(a), getCost(b)) })
 	p.shards[shard.Id].addLogCopy(shard.Id, best)
 	return best.record.Id
 }
 
 // awaitsCatchUp reports whether listed, which is not usable now, makes no rebuild urgent: a log copy takes the shard's
-// writes, and listed can catch up from the log. Only a shard's first log copy is certain to be filled.
+// writes, and listed can catch up from the log.
 func (p *Planner) awaitsCatchUp(id protocol.ShardID, listed *protocol.Copy) bool {
 	shard, condition := p.state.GetShard(id), p.nodes[listed.NodeId].condition
 	return condition.MayCatchUp && !listed.IsDamaged && slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		return member.IsLogCopy && p.nodes[member.NodeId].condition.IsHealthy &&
-			(p.state.IsMemberWorking(member) || member.IsPendingLogCopy() && len(shard.BaseCopies) == 0)
+		return p.isReliableLogCopy(shard, member)
 	})
 }
 
-// drainAwaitsBaseCopy reports whether a slow base copy should return before a draining member is replaced. The replacement
-// would release the log copy, and could leave all members in one rack.
-func (p *Planner) drainAwaitsBaseCopy(id protocol.ShardID) bool {
-	entry := p.shards[id]
-	return slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) && slices.ContainsFunc(p.state.GetShard(id).BaseCopies, func(base *protocol.Copy) bool {
-		node := p.nodes[base.NodeId]
-		return node.condition.IsSlow && node.condition.MayCatchUp && !node.isDraining()
-	})
+// isReliableLogCopy reports whether member is a log copy that works, or is about to. Only a shard's first log copy is certain to be filled.
+func (p *Planner) isReliableLogCopy(shard *protocol.Shard, member *protocol.Copy) bool {
+	return member.IsLogCopy && p.nodes[member.NodeId].condition.IsHealthy &&
+		(p.state.IsMemberWorking(member) || member.IsPendingLogCopy() && len(shard.BaseCopies) == 0)
 }
 
 // CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could, and the shard then has as

@@ -26,8 +26,8 @@ type follower struct {
 	id      protocol.CopyID
 	node    protocol.NodeID
 	// member is the copy's record in in_sync, or nil.
-	member      *protocol.Copy
-	isNodeAlive bool
+	member                     *protocol.Copy
+	isNodeAlive, isInOtherRack bool
 	// incarnation is the newest known one. All progress below belongs to it.
 	incarnation     uint64
 	localCheckpoint uint64
@@ -63,6 +63,8 @@ type follower struct {
 	probeInterval time.Duration
 	hasFailed     bool
 	failureTime   time.Duration
+	// returnTime is when the node last came up or restarted.
+	returnTime time.Duration
 
 	addition        addition
 	busyPeriod      busyPeriod
@@ -78,7 +80,7 @@ type sentBatch struct {
 
 // isRequired reports whether the follower is in the required set.
 func (f *follower) isRequired() bool {
-	return f.member != nil || f.addition.stage >= stageRequired
+	return f.isRequiredMember() || f.addition.stage >= stageRequired
 }
 
 // isReachable reports whether messages are worth sending. A member is tried even if the control
@@ -134,7 +136,7 @@ func (f *follower) startProbing() {
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
 	f.hasTriedLogStart = false
-	f.progressTime = f.primary.manager.now
+	f.progressTime, f.returnTime = f.primary.manager.now, f.primary.manager.now
 	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()
 	if f.mode != modeSnapshot {

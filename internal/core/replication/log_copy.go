@@ -32,7 +32,7 @@ func (m *CopyManager) createLogCopy(shard *protocol.Shard, id protocol.CopyID) {
 func (p *primary) planLogStart() []byte {
 	m := p.manager
 	hasBusyLogCopy := slices.ContainsFunc(p.followers, (*follower).isBusyLogCopy) // The leader replaces it if its disk is full.
-	needsSubstitute := p.needsSubstitute() || p.needsRelocation()
+	needsSubstitute := p.needsSubstitute() || p.hasMinHealthyMembers() && p.needsLogCopyInOtherRack()
 	if p.hasEnoughHealthyMembers() && !hasBusyLogCopy && !needsSubstitute || p.config.IsRestoring || p.committed == 0 {
 		return nil
 	}

@@ -76,6 +76,7 @@ func (p *primary) applyConfiguration() {
 	if p.config.ConfigVersion > p.configVersion {
 		p.applyConfigVersion()
 	}
+	p.updateRackView()
 	for _, f := range p.followers {
 		node := p.manager.state.Nodes[f.node]
 		if node.GetIncarnation() > f.incarnation {
@@ -84,6 +85,7 @@ func (p *primary) applyConfiguration() {
 		}
 		if node.GetIsAlive() != f.isNodeAlive {
 			f.resetRecoveryProgress()
+			f.returnTime = p.manager.now
 			if f.isNodeAlive = node.GetIsAlive(); !f.isNodeAlive {
 				f.markFailed()
 			}
@@ -97,7 +99,7 @@ func (p *primary) applyConfiguration() {
 
 func (p *primary) applyConfigVersion() {
 	m := p.manager
-	wasSealed, wasRelocationDue := p.isSealed(), p.isRelocationDue()
+	wasSealed := p.isSealed()
 	p.configVersion, p.configRound, p.lastChange = p.config.ConfigVersion, p.round+1, nil
 	if p.voidSealTime != 0 && m.now >= p.voidSealTime {
 		p.sealTimeout = min(2*p.sealTimeout, m.options.SealTimeout<<maxBackoffShift)
@@ -111,9 +113,6 @@ func (p *primary) applyConfigVersion() {
 		f := p.findFollower(listed.Id)
 		if f == nil {
 			f = p.newFollower(listed)
-			if wasRelocationDue && listed.IsPendingLogCopy() {
-				p.relocation.startAttempt(m.now, m.options.FailureTimeout)
-			}
 		} else if f.member != nil {
 			f.resetRecoveryProgress()
 		}
@@ -168,8 +167,8 @@ func (f *follower) advanceAddition() {
 	m := p.manager
 	isUrgent := !p.hasEnoughHealthyMembers()
 	if !f.needsAddition() || f.member.GetIsDamaged() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 || f.isBusyLogCopy() ||
-		f.deferToSubstitute() || f.deferToRelocation() ||
-		(f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
+		f.deferToSubstitute() || f.deferToOtherRack() ||
+		(!f.isRequiredMember() && !isUrgent && (f.isBusy || m.now < a.earliestTime || f.member == nil && m.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return
 	}
@@ -188,7 +187,7 @@ func (f *follower) advanceAddition() {
 	if a.stage != stageConfirming {
 		a.stage, a.barrierID = stageConfirming, m.GetNextBarrierID()
 	}
-	if f.member == nil && m.GetConfirmedBarrierID() < a.barrierID {
+	if !f.isRequiredMember() && m.GetConfirmedBarrierID() < a.barrierID {
 		m.RequestBarrier()
 		return
 	}
@@ -207,6 +206,10 @@ func (f *follower) getMaxCatchUpTime() time.Duration {
 
 // hasEnoughHealthyMembers reports whether a write could commit without a failed member.
 func (p *primary) hasEnoughHealthyMembers() bool {
+	return p.hasMinHealthyMembers() && !p.isBlockedByRackInvariant()
+}
+
+func (p *primary) hasMinHealthyMembers() bool {
 	count := uint32(1)
 	for _, f := range p.followers {
 		if f.member != nil && !f.hasFailed {
@@ -233,8 +236,8 @@ func (p *primary) updateMembership() {
 	}
 }
 
-func countItems(change *protocol.ShardChange) [4]int {
-	return [...]int{len(change.Additions), len(change.Removals), len(change.Rebuilds), len(change.LogStart)}
+func countItems(change *protocol.ShardChange) [5]int {
+	return [...]int{len(change.Additions), len(change.Removals), len(change.Rebuilds), len(change.LogStart), len(change.StalledNodeIds)}
 }
 
 // planChange returns the lists of the change to request, or nil if none is needed. Any change would
@@ -283,7 +286,7 @@ func (p *primary) planChange() *protocol.ShardChange {
 	if !hasRequested && len(removals)+len(rebuilds)+len(logStart) == 0 && p.config.SuccessorCopyId == 0 {
 		return nil
 	}
-	return &protocol.ShardChange{Additions: additions, Removals: removals, Rebuilds: rebuilds, LogStart: logStart}
+	return &protocol.ShardChange{Additions: additions, Removals: removals, Rebuilds: rebuilds, LogStart: logStart, StalledNodeIds: p.listStalledNodes()}
 }
 
 // hasReplacement reports whether a recovering copy is on a live node.
@@ -293,7 +296,7 @@ func (p *primary) hasReplacement() bool {
 
 func (p *primary) getPendingRemovalAge() (age time.Duration) {
 	for _, f := range p.followers {
-		if f.hasFailed && f.member != nil {
+		if f.hasFailed && f.isRequiredMember() {
 			age = max(age, p.manager.now-f.failureTime, 1)
 		}
 	}

@@ -35,8 +35,12 @@ func (f *follower) deferToSubstitute() bool {
 	if slices.ContainsFunc(p.followers, (*follower).isUsableLogCopy) {
 		return true
 	}
-	p.nextSubstitutionTime = m.now + substitutionRetryFactor*m.options.FailureTimeout
+	p.postponeSubstitution()
 	return false
+}
+
+func (p *primary) postponeSubstitution() {
+	p.nextSubstitutionTime = p.manager.now + substitutionRetryFactor*p.manager.options.FailureTimeout
 }
 
 // isExcludedBesideSubstitute reports whether the follower is a second slow copy, which was excluded before a log copy replaced the

@@ -114,7 +114,7 @@ func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
 		return protocol.AttemptUnavailable
 	}
 	isBusy := p.manager.isBusy ||
-		slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isBusy && f.member != nil && !f.hasFailed })
+		slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isBusy && f.isRequiredMember() && !f.hasFailed })
 	if (isBusy && needsSpace) || p.exceedsPendingSize(1) {
 		return protocol.AttemptOverloaded
 	}
@@ -157,7 +157,7 @@ func (p *primary) acknowledgeBatch(batch *writeBatch) {
 	// A requested addition may have committed, and with it a raised min_in_sync_copies.
 	copyCount := uint8(1)
 	for _, f := range p.followers {
-		if f.member != nil || f.addition.stage == stageRequested {
+		if f.isRequiredMember() || f.addition.stage == stageRequested {
 			copyCount++
 		}
 	}

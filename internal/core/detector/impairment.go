@@ -1,0 +1,21 @@
+package detector
+
+import "syncset/internal/core/protocol"
+
+// stallDurationFactor, times FailureTimeout, is how long a node is impaired after a primary has reported that it makes no progress.
+const stallDurationFactor = 8
+
+// IsImpaired returns the value that Node.IsImpaired should have. A new leader keeps the recorded one until the node's first heartbeat.
+func (d *Detector) IsImpaired(monitor *NodeMonitor) bool {
+	return monitor.Status.IsUp && (!monitor.Status.IsHealthy || d.now < monitor.stallEndTime || monitor.Health == nil && monitor.Record.IsImpaired)
+}
+
+// RecordStalledNodes accepts ShardChange.StalledNodeIds from a primary on observerID. Its shard would otherwise wait for such a node
+// without limit. A node that does not even answer pings is left to the rules of isolation, since the primary may be the one that is cut off.
+func (d *Detector) RecordStalledNodes(observerID protocol.NodeID, nodeIDs []protocol.NodeID) {
+	for _, id := range nodeIDs {
+		if monitor := d.monitors[id]; monitor != nil && !d.monitors[observerID].hasSymptom && !d.IsPeerSilent(observerID, id) {
+			monitor.stallEndTime = d.now + stallDurationFactor*d.options.FailureTimeout
+		}
+	}
+}

@@ -1,0 +1,23 @@
+package mutation
+
+const (
+	twoRackStateSource = "cluster/two_racks.go"
+	// twoRackSeedStep is the simulator's twoRackSeedInterval.
+	twoRackSeedStep = 23
+)
+
+func init() {
+	for _, m := range []mutation{
+		{name: "remove the last member of a second rack", patches: []patch{{twoRackStateSource, " || s.violatesRackInvariant(shard, retained) {", " {"}}},
+		{name: "release the log copy of a second rack", patches: []patch{
+			{twoRackStateSource, "|| s.lacksSecondRack(shard, complete) &&", "|| false &&"},
+		}},
+		{name: "commit without the failed member of a second rack", patches: []patch{
+			{"replication/two_racks.go", "f.primary.racks.isInOneRack && f.isInOtherRack && f.member.IsPendingLogCopy()",
+				"f.isInOtherRack && f.member.IsFailed && f.primary.hasMinHealthyMembers()"},
+		}},
+	} {
+		m.seedStep = twoRackSeedStep
+		mutations = append(mutations, m)
+	}
+}
