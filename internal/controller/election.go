@@ -89,7 +89,7 @@ func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
 }
 
 // grantPreVote reports whether the leader is silent, and reserves the pre-vote for candidateID until disks with syncLatency
-// have stored its term and the votes. The candidate itself needs a longer silence than the members that agree with it.
+// have stored its vote and then the others'. The candidate itself needs a longer silence than the members that agree with it.
 func (e *electionMonitor) grantPreVote(candidateID string, syncLatency time.Duration) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -102,7 +102,7 @@ func (e *electionMonitor) grantPreVote(candidateID string, syncLatency time.Dura
 	if !isSilent || now < e.grantEndTime && e.candidateID != candidateID {
 		return false
 	}
-	e.candidateID, e.grantEndTime = candidateID, now+timeout/3+computeVoteTimeout(syncLatency)
+	e.candidateID, e.grantEndTime = candidateID, now+timeout/3+2*computeVoteTimeout(syncLatency)
 	e.holdEndTime = cmp.Or(e.holdEndTime, e.grantEndTime)
 	return true
 }

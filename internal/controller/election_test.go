@@ -150,14 +150,14 @@ func TestLeaderQueryOfAGatewayIsNoEvidence(t *testing.T) {
 }
 
 func TestGrantCoversSlowDisksAndDelaysOtherElectionsOnlyOnce(t *testing.T) {
-	const syncLatency = 2 * time.Second
+	const syncLatency = 800 * time.Millisecond
 	m := &member{options: Options{ElectionTimeout: time.Millisecond}, self: &wire.Member{Id: "self"}}
 	e := &electionMonitor{member: m, startTime: time.Now(), isLeaderClosed: true}
 	e.grantPreVote("a", syncLatency)
-	if e.startTime = e.startTime.Add(-2 * syncLatency); e.grantPreVote("b", 0) || !e.isAwaitingWinner() {
-		t.Fatal("the grant has ended while its candidate stores its term")
+	if e.startTime = e.startTime.Add(-2 * voteSyncCount * syncLatency); e.grantPreVote("b", 0) || !e.isAwaitingWinner() {
+		t.Fatal("the grant has ended before the votes are stored")
 	}
-	e.startTime = e.startTime.Add(-computeVoteTimeout(syncLatency))
+	e.startTime = e.startTime.Add(-2 * computeVoteTimeout(syncLatency))
 	if !e.grantPreVote("a", syncLatency) || e.isAwaitingWinner() {
 		t.Fatal("a renewed grant is refused, or delays Raft's own election again")
 	}

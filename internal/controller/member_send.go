@@ -126,8 +126,8 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 	request := &wire.PeerRequest{Call: call, SyncLatencyUs: uint64(syncLatency.Microseconds())}
 	response, err := m.exchangeRaftMessages(target, request, term, timeout, body, result)
 	if preVote, _ := result.(*raft.RequestPreVoteResponse); err == nil && isPreVote && preVote.Granted {
-		// The candidate stores its term first, and then its vote at the same time as the voter.
-		err = m.elections.backoff.checkPreVote(m, attemptTimeout, syncLatency/3+max(syncLatency*2/3, time.Duration(response.SyncLatencyUs)*time.Microsecond))
+		// The library stores the candidate's term and vote before it asks the voters that follow it in the configuration.
+		err = m.elections.backoff.checkPreVote(m, attemptTimeout, syncLatency+time.Duration(response.SyncLatencyUs)*time.Microsecond)
 	}
 	if err != nil {
 		return err
