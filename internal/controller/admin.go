@@ -13,6 +13,11 @@ import (
 
 // executeAdmin returns an error if the outcome is unknown. The node then repeats the request.
 func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	if request.GetAddController() != nil || request.GetRemoveController() != "" || request.GetFinalizeUpgrade() { // The state machine checks all others.
+		if refusal := l.controller.stateMachine.getState().CheckRequester(request.Requester); refusal != nil {
+			return refuseAdmin(refusal.Error, "%s", refusal.ErrorReason)
+		}
+	}
 	switch operation := request.Operation.(type) {
 	case *protocol.AdminRequest_GetStatus:
 		return &protocol.AdminResponse{Status: l.buildStatus(ctx), StateVersion: l.controller.stateMachine.getState().Version}, nil

@@ -101,6 +101,9 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
+			if m.elections.isAwaitingWinner() { // The sender may not know yet how slow the disks are.
+				return nil, errAwaitingCandidate
+			}
 			return m.handleVote(vote, &vote.RPCHeader, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION:
