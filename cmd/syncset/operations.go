@@ -52,9 +52,11 @@ func newDrainCommand() *cobra.Command {
 		if !*shouldWait {
 			return fmt.Sprintf("Node %s is draining.", name), nil
 		}
-		return fmt.Sprintf("Node %s is drained.", name), operator.WaitUntilDrained(ctx, name, func(copyCount int) {
-			command.PrintErrf("%d copies left\n", copyCount)
-		})
+		irreplaceableData, err := operator.WaitUntilDrained(ctx, name, func(copyCount int) { command.PrintErrf("%d copies left\n", copyCount) })
+		if irreplaceableData != "" {
+			return fmt.Sprintf("Node %s is drained. Keep its disk: it %s.", name, irreplaceableData), err
+		}
+		return fmt.Sprintf("Node %s is drained.", name), err
 	})
 }
 

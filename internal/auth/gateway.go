@@ -34,6 +34,9 @@ func (p gatewayPrincipal) IsAllowedOnAnyIndex(role rest.Role) bool {
 	return p.user.IsAllowedOnAnyIndex(role) && p.gateway.IsAllowedOnAnyIndex(role)
 }
 
+// GetUserRecord is that of the user.
+func (p gatewayPrincipal) GetUserRecord() *protocol.User { return p.user.GetUserRecord() }
+
 // GetUser returns the user's own rights.
 func (p gatewayPrincipal) GetUser() rest.Principal { return p.user }
 

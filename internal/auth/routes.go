@@ -146,7 +146,7 @@ func (h userHandlers) deleteUser(call *rest.Call) error {
 // commitChanges calls buildChanges again if a user on which its result depends changes before the commit.
 func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.State) (*protocol.UserChanges, error)) error {
 	changesExistingUser := false
-	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	err := h.catalog.CommitConditionalChange(call, func(state *cluster.State) (*protocol.AdminRequest, error) {
 		changes, err := buildChanges(state)
 		if err == nil {
 			err = cmp.Or(checkOwnership(state, changes), checkTotalGrantSize(state, changes))

@@ -77,6 +77,9 @@ func (p *principal) IsAllowed(role rest.Role, index string) bool {
 	return access.Grants(p.Grants).AllowsRole(string(role), cmp.Or(index, access.AllIndices))
 }
 
+// GetUserRecord lets the control plane check the user again when a change commits.
+func (p *principal) GetUserRecord() *protocol.User { return (*protocol.User)(p) }
+
 // IsCreationAllowed implements rest.Principal.
 func (p *principal) IsCreationAllowed(index, id string, isExternallyVersioned bool) bool {
 	return p.IsAllowed(rest.RoleWrite, index) || access.Grants(p.Grants).AllowsCreation(index, id, isExternallyVersioned)

@@ -40,7 +40,11 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, backend: apitest.NewBackend(), tlsDirectory: t.TempDir()}
+	return startFixtureWithBackend(t, apitest.NewBackend())
+}
+
+func startFixtureWithBackend(t *testing.T, backend *apitest.Backend) *fixture {
+	f := &fixture{t: t, backend: backend, tlsDirectory: t.TempDir()}
 	requireNoError(t, certificates.CreateMemberDirectory(t.TempDir(), f.tlsDirectory, []string{"127.0.0.1"}, time.Hour))
 	tlsConfig, err := certificates.LoadMemberDirectory(f.tlsDirectory)
 	requireNoError(t, err)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,8 +161,9 @@ func (q *quarantineService) buildReport() (report service.QuarantineReport) {
 	return report
 }
 
-// discardShards deletes the suffixes of shardIDs, and those of deleted indices.
-func (q *quarantineService) discardShards(shardIDs []protocol.ShardID) error {
+// discardShards deletes the suffixes of shardIDs, and those of deleted indices. With keepsUnproven it deletes only those that
+// cannot have been acknowledged, and fails if others remain.
+func (q *quarantineService) discardShards(shardIDs []protocol.ShardID, keepsUnproven bool) error {
 	state := q.states.GetState()
 	if state == nil {
 		return errUnregistered
@@ -175,12 +177,20 @@ func (q *quarantineService) discardShards(shardIDs []protocol.ShardID) error {
 	if isBusy {
 		return errQuarantineBusy
 	}
-	return q.store.Discard(func(file *quarantine.File) bool { return isSelected(file.Header) })
+	var keptError error
+	err := q.store.Discard(func(file *quarantine.File) bool {
+		if keepsUnproven && isSelected(file.Header) && file.Class != suffix.Routine && !file.IsObsolete(state) {
+			keptError = service.NewUnprovenWritesError(file.Shard)
+			return false
+		}
+		return isSelected(file.Header)
+	})
+	return cmp.Or(err, keptError)
 }
 
 // DiscardQuarantine implements service.Backend.
-func (q *queryService) DiscardQuarantine(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID) error {
+func (q *queryService) DiscardQuarantine(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID, keepsUnproven bool) error {
 	shardIDs = append([]protocol.ShardID{}, shardIDs...) // A nil slice would arrive as no query.
-	_, err := q.queryNode(ctx, node, nodeQuery{DiscardedShardIDs: &shardIDs})
+	_, err := q.queryNode(ctx, node, nodeQuery{DiscardedShardIDs: &shardIDs, KeepsUnproven: keepsUnproven})
 	return err
 }

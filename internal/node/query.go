@@ -43,8 +43,9 @@ type nodeQuery struct {
 	CheckedShardIDs *[]protocol.ShardID `json:"checked_shard_ids,omitempty"`
 	// CheckedNodeID asks the receiver to pass CheckedShardIDs on to that node.
 	CheckedNodeID protocol.NodeID `json:"checked_node_id,omitempty"`
-	// DiscardedShardIDs asks the node to delete the quarantined entries of these shards. Release 0.4.0 answers with its report.
+	// DiscardedShardIDs asks the node to delete the quarantined entries of these shards.
 	DiscardedShardIDs *[]protocol.ShardID `json:"discarded_shard_ids,omitempty"`
+	KeepsUnproven     bool                `json:"keeps_unproven,omitempty"`
 
 	Repository *service.RepositoryRequest `json:"repository,omitempty"`
 }

@@ -27,7 +27,7 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 	case query.CheckedShardIDs != nil:
 		answer.PrimaryReports = s.runServiceCheck(ctx, *query.CheckedShardIDs)
 	case query.DiscardedShardIDs != nil:
-		err = s.quarantine.discardShards(*query.DiscardedShardIDs)
+		err = s.quarantine.discardShards(*query.DiscardedShardIDs, query.KeepsUnproven)
 	case query.ErasesLog:
 		err = errors.Join(s.log.EraseHistory(ctx), s.engine.WaitForDroppedCopies(ctx))
 	case query.IsForceMerge:

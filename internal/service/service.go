@@ -5,6 +5,7 @@ package service
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -90,7 +91,8 @@ type Backend interface {
 	// no file of a copy that had been dropped.
 	EraseLog(ctx context.Context, node protocol.NodeID) error
 	// DiscardQuarantine durably deletes, on any node, the quarantined entries of shardIDs and of deleted indices.
-	DiscardQuarantine(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID) error
+	// With keepsUnproven it keeps those that may have been acknowledged, and then fails. Release 0.5.0 ignores that.
+	DiscardQuarantine(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID, keepsUnproven bool) error
 }
 
 // Checksum summarizes a copy's documents and tombstones, with their versions and positions.
@@ -152,6 +154,12 @@ type QuarantineReport struct {
 	UnprovenShardIDs    []protocol.ShardID `json:"unproven_shard_ids,omitempty"`
 	// LastError is set while copies wait because their entries cannot be saved.
 	LastError string `json:"last_error,omitempty"`
+}
+
+// NewUnprovenWritesError refuses to erase the quarantined writes of shard.
+func NewUnprovenWritesError(shard protocol.ShardID) error {
+	return fmt.Errorf("its quarantine holds unproven writes of shard id %d; follow the runbook's section \"Unproven writes\", "+
+		"which ends with `syncset discard-quarantine`, and repeat the request", shard)
 }
 
 // TableReport compares what a node's tables need with its limits.

@@ -108,8 +108,19 @@ func TestUnprovenWriteIsReportedSalvagedAndDiscarded(t *testing.T) {
 	f.requireDocuments()
 }
 
-func TestForceMergeErasesTheQuarantine(t *testing.T) {
+func TestForceMergeKeepsUnprovenWrites(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	f, holder := startWithUnprovenWrite(t)
+	if body := f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", ""); !strings.Contains(string(body), "discard-quarantine") {
+		t.Errorf("_forcemerge returned %s, expected a failure that names discard-quarantine", body)
+	}
+	if err := findInFiles(filepath.Join(holder.DataDirectory, quarantine.DirectoryName), "unproven"); err != nil {
+		t.Fatalf("quarantine violated: %v", err)
+	}
+}
+
+func TestForceMergeErasesTheQuarantine(t *testing.T) {
+	f, holder := startWithQuarantinedWrite(t, true)
 	if body := f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", ""); !strings.Contains(string(body), `"failed":0`) {
 		t.Fatalf("_forcemerge returned %s, expected no failure", body)
 	}

@@ -103,6 +103,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 		if acceptance := change.GetAdmin().GetAcceptDataLoss(); acceptance != nil && entry.results[i].Error == protocol.AdminError_ADMIN_ERROR_NONE {
 			c.world.countEvent("data loss accepted")
 			c.suspendSafetyChecks(c.state, acceptance.ShardId, c.state.GetShard(acceptance.ShardId).GetPrimaryTerm())
+			c.checkAcceptedCopies(previous, change.GetAdmin())
 			c.recordAcceptedLogCopy(previous, acceptance)
 			c.recordUnsavedAcceptance(acceptance.ShardId)
 		}

@@ -25,6 +25,9 @@ type operator struct {
 	drainedNode      *node
 	// acceptsDataLoss lets the operator revive a shard that the fault model has stranded.
 	acceptsDataLoss bool
+	// checkedStates has the state from which each acceptance of data loss was built.
+	checkedStates   map[*protocol.AdminRequest]*cluster.State
+	preparedRequest *protocol.AdminRequest
 }
 
 // findLeader returns the process of the leading controller with the highest term, or nil.
@@ -72,8 +75,12 @@ func (w *world) buildDataLossRequest(id protocol.ShardID, n *node) *protocol.Adm
 		status := w.findCopyStatus(listed)
 		return status.Last, status.IsDamaged
 	})
-	acceptance := cluster.BuildDataLossAcceptance(shard, candidates, n.disk.nodeID)
-	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}
+	request := w.checker.state.BuildDataLossRequest(id, candidates, n.disk.nodeID)
+	if w.operator.checkedStates == nil {
+		w.operator.checkedStates = map[*protocol.AdminRequest]*cluster.State{}
+	}
+	w.operator.checkedStates[request] = w.checker.state
+	return request
 }
 
 func (w *world) buildIndex() *protocol.Index {

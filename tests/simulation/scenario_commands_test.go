@@ -60,6 +60,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
 	"start-backup":      addSettleTime(forEachNode(func(n *node) { n.world.startBackup(n) })),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
+	"check-data-loss":   forEachNode((*node).prepareDataLossRequest),
 	"override-recovery": forEachMachine(func(s *scenario, m *machine) { s.getController(m).running.overrideRecovery() }),
 	"erase-controllers": func(s *scenario) { s.eraseControllers() },
 	"report-copies":     forEachNode((*node).requestReport),
@@ -166,7 +167,11 @@ func (n *node) removeNode() {
 }
 
 func (n *node) acceptDataLoss() {
-	n.world.submitAdmin(n.world.buildDataLossRequest(scenarioShardID, n))
+	if n.world.operator.preparedRequest == nil {
+		n.prepareDataLossRequest()
+	}
+	n.world.submitAdmin(n.world.operator.preparedRequest)
+	n.world.operator.preparedRequest = nil
 }
 
 func (s *scenario) saveDisk(m *machine) {
@@ -335,4 +340,9 @@ func (s *scenario) countEntries() {
 	if entryCount > limit {
 		s.data.Fatalf(s.t, "the control plane committed %d entries, expected at most %d", entryCount, limit)
 	}
+}
+
+// prepareDataLossRequest builds the request that the next accept-data-loss sends.
+func (n *node) prepareDataLossRequest() {
+	n.world.operator.preparedRequest = n.world.buildDataLossRequest(scenarioShardID, n)
 }

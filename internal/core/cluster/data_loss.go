@@ -60,14 +60,34 @@ func FindDataLossCandidate(candidates []DataLossCandidate, node protocol.NodeID)
 	return DataLossCandidate{}
 }
 
-// BuildDataLossAcceptance returns the request that continues shard from the first of candidates on node.
-func BuildDataLossAcceptance(shard *protocol.Shard, candidates []DataLossCandidate, node protocol.NodeID) *protocol.DataLossAcceptance {
-	acceptance := &protocol.DataLossAcceptance{ShardId: shard.GetId(), NodeId: node}
-	if shard.UsesLogCopies() { // Only then can a node have several candidates, and the cluster version permit these fields.
+// CheckDataLossTarget returns why no acceptance of data loss can give the shard to the node, or nil.
+func (s *State) CheckDataLossTarget(shardID protocol.ShardID, nodeID protocol.NodeID) *protocol.ChangeResult {
+	shard, node := s.GetShard(shardID).ResolveHandoff(), s.Nodes[nodeID]
+	switch {
+	case shard == nil || node == nil:
+		return refuseNotFound("shard %d or node %d does not exist", shardID, nodeID)
+	case !node.IsAlive:
+		return refuseInvalid("node %s is not alive", node.Name)
+	case shard.PrimaryCopyId == 0:
+		return refuseInvalid("shard %d has never been placed; it needs %d nodes", shard.Id, shard.MinInSyncCopies)
+	case s.IsPrimaryAvailable(shard):
+		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, s.FindPrimaryNode(shard).Name)
+	}
+	return nil
+}
+
+// BuildDataLossRequest returns the request that continues the shard from the first of candidates on node. It is refused if a
+// copy or a node has returned, left or restarted since s, because the candidates' ranking may then be wrong.
+func (s *State) BuildDataLossRequest(id protocol.ShardID, candidates []DataLossCandidate, node protocol.NodeID) *protocol.AdminRequest {
+	acceptance := &protocol.DataLossAcceptance{ShardId: id, NodeId: node}
+	if s.GetShard(id).UsesLogCopies() { // Only then can a node have several candidates.
 		candidate := FindDataLossCandidate(candidates, node)
 		acceptance.CopyId, acceptance.LogCopyId = candidate.Copy.GetId(), candidate.LogCopyID
 	}
-	return acceptance
+	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}
+	s.ExpectShard(request, id)
+	s.ExpectNode(request, node)
+	return request
 }
 
 // findAcceptedCopies returns the copies that request names. primary is nil if the shard starts empty.

@@ -53,6 +53,9 @@ func hashFields(fields []string) []byte {
 }
 
 func (s *State) checkExpectedDigests(request *protocol.AdminRequest) *protocol.ChangeResult {
+	if refusal := s.CheckPreconditions(request); refusal != nil && s.HasVersion(VersionPreconditions) {
+		return refusal
+	}
 	if expected := request.GetExpectedUsersDigest(); len(expected) > 0 && !bytes.Equal(expected, s.ComputeUsersDigest()) {
 		return refuseConflict("the users")
 	}

@@ -9,7 +9,7 @@ import (
 // CheckDivergedState returns an error if acting on s could discard an acknowledged write that node holds. saved
 // is a state of the node that is known not to precede s, so their version numbers prove nothing.
 func (s *State) CheckDivergedState(saved *State, node protocol.NodeID) error {
-	if s.GetRecoveryID() > saved.Version {
+	if s.hasAcceptedLoss(saved, node) {
 		return nil
 	}
 	for old := range saved.IterateShards {

@@ -84,11 +84,11 @@ func findNewestState(states map[protocol.NodeID]*State) (newest *State) {
 	return newest
 }
 
-// findDivergedNodes returns the nodes whose states are no predecessors of base. A recovery after a state has accepted any loss of it.
+// findDivergedNodes returns the nodes whose states are no predecessors of base.
 func findDivergedNodes(base *State, states map[protocol.NodeID]*State) map[protocol.NodeID]bool {
 	divergedIDs := map[protocol.NodeID]bool{}
 	for id, state := range states {
-		if base.GetRecoveryID() <= state.Version && base.LacksAncestor(state) {
+		if !base.hasAcceptedLoss(state, id) && (base.LacksAncestor(state) || base.findChangeMissedByRecovery(state, id) != "") {
 			divergedIDs[id] = true
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -63,4 +64,32 @@ func (s *State) HasIssuedCopy(shard protocol.ShardID, copyID protocol.CopyID) bo
 	return shard <= s.lastShardID && copyID <= s.lastCopyID && !slices.ContainsFunc(s.gaps, func(gap *protocol.IdentifierGap) bool {
 		return gap.LastShardId < shard && shard < gap.FirstNewId || gap.LastCopyId < copyID && copyID < gap.FirstNewId
 	})
+}
+
+// IsShardLost reports whether the shard was created by a change that a recovery has left out.
+func (s *State) IsShardLost(id protocol.ShardID) bool {
+	return id <= s.lastShardID && !s.HasIssuedCopy(id, 0)
+}
+
+// hasAcceptedLoss reports whether a recovery after previous, a state of node, has heard that node or has accepted its absence.
+func (s *State) hasAcceptedLoss(previous *State, node protocol.NodeID) bool {
+	return slices.ContainsFunc(s.gaps, func(gap *protocol.IdentifierGap) bool {
+		return gap.FirstNewId > previous.Version && (len(gap.ConsideredNodeIds) == 0 || slices.Contains(gap.ConsideredNodeIds, node))
+	})
+}
+
+// findChangeMissedByRecovery describes an index or a copy of node that previous has, and that a later recovery has left out.
+func (s *State) findChangeMissedByRecovery(previous *State, node protocol.NodeID) string {
+	if s.GetRecoveryID() <= previous.Version {
+		return ""
+	}
+	for shard := range previous.IterateShards {
+		if s.IsShardLost(shard.Id) {
+			return fmt.Sprintf("`recover-cluster` did not wait for this node, and has left out index [%s]", previous.FindIndexByShard(shard.Id).GetName())
+		}
+		if stored := shard.FindIntactCopy(node); stored != nil && !s.HasIssuedCopy(shard.Id, stored.Id) {
+			return fmt.Sprintf("`recover-cluster` did not wait for this node, and has left out its copy %d of shard %d", stored.Id, shard.Id)
+		}
+	}
+	return ""
 }

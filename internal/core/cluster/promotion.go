@@ -137,17 +137,10 @@ func (e *editor) startTerm(shard *protocol.Shard, member *protocol.Copy) {
 }
 
 func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.ChangeResult {
-	shard, node := e.GetShard(request.GetShardId()).ResolveHandoff(), e.Nodes[request.GetNodeId()]
-	switch {
-	case shard == nil || node == nil:
-		return refuseNotFound("shard %d or node %d does not exist", request.GetShardId(), request.GetNodeId())
-	case !node.IsAlive:
-		return refuseInvalid("node %s is not alive", node.Name)
-	case shard.PrimaryCopyId == 0:
-		return refuseInvalid("shard %d has never been placed; it needs %d nodes", shard.Id, shard.MinInSyncCopies)
-	case e.IsPrimaryAvailable(shard):
-		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, e.FindPrimaryNode(shard).Name)
+	if refusal := e.CheckDataLossTarget(request.GetShardId(), request.GetNodeId()); refusal != nil {
+		return refusal
 	}
+	shard, node := e.GetShard(request.ShardId).ResolveHandoff(), e.Nodes[request.NodeId]
 	if _, _, isCurrent := e.findAcceptedCopies(shard, request); !isCurrent {
 		return refuseInvalid("the copies of shard %d have changed since node %s was chosen; repeat the command", shard.Id, node.Name)
 	}

@@ -53,6 +53,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 	}
 	e.skipIdentifiers(unixSeconds)
 	recovery.MissingNodes = e.recoverNodes(reportedNodes)
+	e.gaps[len(e.gaps)-1].ConsideredNodeIds = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(e.Nodes)), maps.Keys(reports)))))
 	for _, index := range listRecords(base.Indices) {
 		if index.Deletion != nil {
 			e.indices.deleteRecords(index.Name)

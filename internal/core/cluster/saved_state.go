@@ -66,7 +66,7 @@ func (s *State) MayUseUnsavedNode(previous, saved *State) bool {
 
 // CheckContinuity returns an error if s lacks a change to the node's data, so that acting on s could delete
 // or misread a copy. previous, which may be nil, is an earlier state of the node, and copies are those that it
-// had before it registered. A recovery after previous has accepted the loss, and leaves only id conflicts.
+// had before it registered. A recovery that has accepted the loss leaves only id conflicts.
 func (s *State) CheckContinuity(previous *State, node protocol.NodeID, copies []*protocol.CopyReport) error {
 	previous = cmp.Or(previous, &State{})
 	evidence := s.findConflictingCopy(previous, node, copies)
@@ -74,8 +74,8 @@ func (s *State) CheckContinuity(previous *State, node protocol.NodeID, copies []
 		return fmt.Errorf("the control plane has lost committed changes and reused an id: %s; the data directory is unchanged; "+
 			"move it aside, and start the node with an empty one", evidence)
 	}
-	if s.GetRecoveryID() <= previous.Version {
-		evidence = s.findLostChange(previous, copies)
+	if !s.hasAcceptedLoss(previous, node) {
+		evidence = cmp.Or(s.findLostChange(previous, copies), s.findChangeMissedByRecovery(previous, node))
 	}
 	if evidence != "" {
 		return buildLostChangeError(evidence)

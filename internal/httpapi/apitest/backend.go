@@ -409,7 +409,7 @@ func (b *Backend) EraseLog(context.Context, protocol.NodeID) error {
 }
 
 // DiscardQuarantine implements service.Backend.
-func (b *Backend) DiscardQuarantine(context.Context, protocol.NodeID, []protocol.ShardID) error {
+func (b *Backend) DiscardQuarantine(context.Context, protocol.NodeID, []protocol.ShardID, bool) error {
 	return nil
 }
 

@@ -115,6 +115,10 @@ func (c *IndexResolver) WaitForState(deadline time.Time, condition func(*cluster
 // other error the outcome is unknown. A caller that changes the state calls RefreshState first, so
 // that an unreachable control plane is reported as "not applied".
 func (c *IndexResolver) SendAdminRequest(deadline time.Time, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	// The state machine repeats this check only from cluster.VersionPreconditions on.
+	if refusal := c.GetState().CheckPreconditions(request); refusal != nil {
+		return nil, &AdminRefusal{Code: refusal.Error, Reason: refusal.ErrorReason}
+	}
 	if err := checkDefinitionSize(c.GetState(), request); err != nil {
 		return nil, err
 	}
@@ -155,6 +159,10 @@ func (r *AdminRefusal) Unwrap() error {
 		return rest.NewError(http.StatusNotFound, "resource_not_found_exception", "%s", r.Reason)
 	case protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS:
 		return rest.NewError(http.StatusBadRequest, "resource_already_exists_exception", "%s", r.Reason)
+	case protocol.AdminError_ADMIN_ERROR_REQUESTER_DELETED:
+		return rest.NewError(http.StatusUnauthorized, "security_exception", "%s", r.Reason)
+	case protocol.AdminError_ADMIN_ERROR_REQUESTER_CHANGED: // The repeated request is authorized anew, and may still be allowed.
+		return rest.NewNoControlPlaneError("%s; this change was not applied", r.Reason)
 	default:
 		return rest.NewArgumentError("%s", r.Reason)
 	}

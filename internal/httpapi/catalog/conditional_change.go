@@ -11,7 +11,8 @@ import (
 
 // CommitConditionalChange commits the request that buildRequest derives from the current state, and
 // repeats both steps after a conflict. The request must have an expected value for what it depends on.
-func (c *IndexResolver) CommitConditionalChange(deadline time.Time, buildRequest func(*cluster.State) (*protocol.AdminRequest, error)) error {
+func (c *IndexResolver) CommitConditionalChange(call *rest.Call, buildRequest func(*cluster.State) (*protocol.AdminRequest, error)) error {
+	deadline := call.GetDeadline()
 	// This precedes the queue, so that an unreachable control plane fails all callers at once.
 	if _, err := c.RefreshState(deadline); err != nil {
 		return err
@@ -21,10 +22,15 @@ func (c *IndexResolver) CommitConditionalChange(deadline time.Time, buildRequest
 	if c.conditionalChangePermit.Acquire(ctx, 1) == nil {
 		defer c.conditionalChangePermit.Release(1)
 	}
-	for ctx.Err() == nil {
+	return c.RepeatAfterConflicts(call, buildRequest)
+}
+
+// RepeatAfterConflicts is CommitConditionalChange after a refresh, and without the queue.
+func (c *IndexResolver) RepeatAfterConflicts(call *rest.Call, buildRequest func(*cluster.State) (*protocol.AdminRequest, error)) error {
+	for time.Now().Before(call.GetDeadline()) {
 		request, err := buildRequest(c.GetState())
 		if err == nil {
-			_, err = c.SendAdminRequest(deadline, request)
+			err = c.SendChange(call, request)
 		}
 		if !IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return err

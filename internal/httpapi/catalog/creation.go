@@ -18,7 +18,7 @@ import (
 const SettingAutoCreateIndex = "action.auto_create_index"
 
 // CreateIndex creates an index from overrides, and from the template that matches name when the creation commits.
-func (c *IndexResolver) CreateIndex(state *cluster.State, name string, overrides Definition, deadline time.Time) error {
+func (c *IndexResolver) CreateIndex(state *cluster.State, name string, overrides Definition, requester *protocol.Requester, deadline time.Time) error {
 	for ; time.Now().Before(deadline); state = c.GetState() {
 		index, err := buildIndex(state, name, overrides)
 		if err == nil && state.Indices[name] == nil {
@@ -27,7 +27,7 @@ func (c *IndexResolver) CreateIndex(state *cluster.State, name string, overrides
 		if err != nil {
 			return err
 		}
-		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}
+		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}, Requester: requester}
 		state.ExpectTemplate(request, findTemplate(state, name))
 		if _, err = c.SendAdminRequest(deadline, request); !IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return err
@@ -64,7 +64,7 @@ func checkAutoCreation(state *cluster.State, name string) error {
 
 // EnsureIndex returns the index for a write, and creates it if that is allowed. No error means
 // "outcome unknown", because the write has not been sent.
-func (c *IndexResolver) EnsureIndex(name string, deadline time.Time) (*protocol.Index, error) {
+func (c *IndexResolver) EnsureIndex(name string, requester *protocol.Requester, deadline time.Time) (*protocol.Index, error) {
 	if ValidateAliasName(name) != nil {
 		return nil, ValidateIndexName(name)
 	}
@@ -78,15 +78,16 @@ func (c *IndexResolver) EnsureIndex(name string, deadline time.Time) (*protocol.
 	ownedName := strings.Clone(name) // name may refer to a pooled request body.
 	select {
 	case result := <-c.creations.DoChan(ownedName, func() (any, error) {
-		return nil, c.CreateIndex(state, ownedName, Definition{}, time.Now().Add(rest.DefaultTimeout))
+		return nil, c.CreateIndex(state, ownedName, Definition{}, requester, time.Now().Add(rest.DefaultTimeout))
 	}):
 		if index := c.GetState().Indices[name]; index != nil {
 			return index, nil
 		} else if len(c.GetState().ListAliasIndices(name)) > 0 {
 			return nil, ErrAliasChanged
 		}
-		// An index that another request created may already be deleted again.
-		if result.Err != nil && !IsRefusal(result.Err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) && rest.ToError(result.Err).Status < http.StatusInternalServerError {
+		// An index that another request created may already be deleted again, and that request's user may have been refused.
+		if result.Err != nil && !IsRefusal(result.Err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) && !isRequesterRefusal(result.Err) &&
+			rest.ToError(result.Err).Status < http.StatusInternalServerError {
 			return nil, result.Err
 		}
 	case <-time.After(time.Until(deadline)):

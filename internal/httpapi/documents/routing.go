@@ -38,7 +38,7 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 	for range maxAttemptCount {
 		b.resetRequests()
 		h.collectTargets(call, b, kind)
-		if isAliasChanged := h.resolveTargets(b.targets, deadline); !isAliasChanged {
+		if isAliasChanged := h.resolveTargets(call, b.targets, deadline); !isAliasChanged {
 			break
 		}
 	}
@@ -187,7 +187,7 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 }
 
 // resolveTargets completes newTarget with the control plane, and reports whether a target must be resolved again.
-func (h *handlers) resolveTargets(targets []target, deadline time.Time) (isAliasChanged bool) {
+func (h *handlers) resolveTargets(call *rest.Call, targets []target, deadline time.Time) (isAliasChanged bool) {
 	var confirmIndices func() error
 	for i := range targets {
 		target := &targets[i]
@@ -205,7 +205,7 @@ func (h *handlers) resolveTargets(targets []target, deadline time.Time) (isAlias
 		if target.isAlias() && (target.index == nil || target.index.IsAliasOutdated(target.aliasVersion)) {
 			target.err = catalog.ErrAliasChanged
 		} else if target.index == nil && target.createsIndex {
-			target.index, target.err = h.catalog.EnsureIndex(target.name, deadline)
+			target.index, target.err = h.catalog.EnsureIndex(target.name, call.GetRequester(), deadline)
 		} else if target.index == nil {
 			target.index, target.err = h.catalog.FindUnresolvedName(target.name, deadline)
 		}

@@ -139,7 +139,7 @@ func (h *handlers) applyAliasActions(call *rest.Call, actions ...*aliasAction) e
 		return h.catalog.FenceAliases(slices.Concat(names, indexTerms), call.GetDeadline()) && h.catalog.WaitForWitnesses(call.GetDeadline())
 	}
 	plan := &aliasPlan{}
-	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	err := h.catalog.CommitConditionalChange(call, func(state *cluster.State) (*protocol.AdminRequest, error) {
 		plan = &aliasPlan{call: call, state: state, aliases: map[string][]*protocol.Alias{}}
 		change, err := plan.buildChange(actions)
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}, err

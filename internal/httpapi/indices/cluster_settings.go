@@ -71,7 +71,7 @@ func (h *handlers) handlePutClusterSettings(call *rest.Call) error {
 	if _, err := h.catalog.RefreshState(call.GetDeadline()); err != nil {
 		return err
 	}
-	_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{
+	err = h.catalog.SendChange(call, &protocol.AdminRequest{
 		Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: &protocol.ClusterSettings{Values: changes}},
 	})
 	return cmp.Or(err, call.WriteJSON(response))

@@ -32,7 +32,7 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 	if err := catalog.AuthorizeAliases(call, state, &protocol.Index{Name: name, Aliases: definition.Aliases}); err != nil && state.Indices[name] == nil {
 		return err
 	}
-	err = h.catalog.CreateIndex(state, name, definition, call.GetDeadline())
+	err = h.catalog.CreateIndex(state, name, definition, call.GetRequester(), call.GetDeadline())
 	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
 		if !h.catalog.FenceAliases(catalog.ListAliasNames(definition.Aliases), call.GetDeadline()) {
 			return catalog.NewPendingFenceError(err)
@@ -80,6 +80,7 @@ func (h *handlers) commitChanges(call *rest.Call, requests []*protocol.AdminRequ
 	var changedCount atomic.Int64
 	deadline := call.GetDeadline()
 	for _, request := range requests {
+		request.Requester = call.GetRequester()
 		group.Go(func() error {
 			_, err := h.catalog.SendAdminRequest(deadline, request)
 			if err == nil {

@@ -29,7 +29,7 @@ func (h *handlers) handlePutTemplate(call *rest.Call) error {
 	if catalog.ValidateIndexName(name) != nil {
 		return newInvalidTemplateError(name, "its name must follow the rules for index names")
 	}
-	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	err := h.catalog.CommitConditionalChange(call, func(state *cluster.State) (*protocol.AdminRequest, error) {
 		template := &protocol.Template{Name: name, Body: bytes.Clone(call.Body)}
 		if err := parseTemplateBody(state, template); err != nil {
 			return nil, err

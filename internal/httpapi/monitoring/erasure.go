@@ -106,8 +106,11 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 		err := cmp.Or(e.checkLogStarts(), e.mergeStaleCopies(ctx))
 		if err == nil {
 			_, err = retryQuery(ctx, func() (any, error) {
+				if err := e.checkQuarantine(ctx); err != nil {
+					return nil, err
+				}
 				// Every copy has executed the merge or is dropped, so none can still save an earlier entry.
-				return nil, errors.Join(e.catalog.EraseLog(ctx, e.node.Id), e.catalog.DiscardQuarantine(ctx, e.node.Id, slices.Collect(maps.Keys(e.mergeSeqNos))))
+				return nil, errors.Join(e.catalog.EraseLog(ctx, e.node.Id), e.catalog.DiscardQuarantine(ctx, e.node.Id, slices.Collect(maps.Keys(e.mergeSeqNos)), true))
 			})
 			return err
 		}
@@ -119,6 +122,23 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// checkQuarantine protects the unproven writes on a node of release 0.5.0, which would discard them.
+func (e *nodeErasure) checkQuarantine(ctx context.Context) error {
+	if e.node.MaxClusterVersion >= cluster.Version6 {
+		return nil
+	}
+	report, err := e.catalog.GetNodeReport(ctx, e.node.Id)
+	if err != nil {
+		return err
+	}
+	for _, id := range report.Quarantine.UnprovenShardIDs {
+		if e.mergeSeqNos[id] != 0 {
+			return service.NewUnprovenWritesError(id)
+		}
+	}
+	return nil
 }
 
 // checkLogStarts fails while the node keeps its log for the replacement of a log copy, because the erasure would wait for that.

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,19 +36,17 @@ func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (
 		return nil, err
 	}
 	nodeID, err := findNodeID(state, call.GetParameter("node"))
-	acceptance := &protocol.DataLossAcceptance{ShardId: shardID, NodeId: nodeID}
-	// The control plane refuses an available shard and a node that is down.
-	if shard := state.GetShard(shardID).ResolveHandoff(); err == nil && !state.IsPrimaryAvailable(shard) && state.IsNodeAlive(nodeID) {
-		reports := catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
-		if reports[nodeID] == nil { // A busy node gets the whole timeout of the request.
-			ctx, cancel := context.WithDeadline(context.Background(), call.GetDeadline())
-			defer cancel()
-			reports[nodeID], _ = h.catalog.GetNodeReport(ctx, nodeID)
-		}
-		err = checkPromotedCopy(state, shard, reports, nodeID, call.GetBool("allow_empty_primary", false))
-		acceptance = cluster.BuildDataLossAcceptance(shard, rankLiveCopies(state, shard, reports), nodeID)
+	if err != nil {
+		return nil, err
 	}
-	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
+	if refusal := state.CheckDataLossTarget(shardID, nodeID); refusal != nil {
+		return nil, &catalog.AdminRefusal{Code: refusal.Error, Reason: refusal.ErrorReason}
+	}
+	shard, reports := state.GetShard(shardID).ResolveHandoff(), catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
+	if reports[nodeID] == nil {
+		reports[nodeID] = h.waitForReport(call, nodeID)
+	}
+	return state.BuildDataLossRequest(shardID, rankLiveCopies(state, shard, reports), nodeID), checkPromotedCopy(state, shard, reports, nodeID, call.GetBool("allow_empty_primary", false))
 }
 
 // checkPromotedCopy returns the reason why accept-data-loss refuses nodeID, or nil. The status advises only what passes it.
@@ -114,7 +111,33 @@ func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[pro
 
 func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {
 	id, err := findShardID(call, state)
-	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_DiscardKeptCopies{DiscardKeptCopies: id}}, err
+	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_DiscardKeptCopies{DiscardKeptCopies: id}}
+	state.ExpectShard(request, id) // A delayed request must not discard the copies that a later accept-data-loss has kept.
+	return request, err
+}
+
+// findCopiesOfLostIndices reports the copies whose index the control plane lacks, because a recovery did not reach their nodes.
+func findCopiesOfLostIndices(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) []Problem {
+	shardIDs, nodeNames := map[protocol.ShardID]bool{}, map[string]bool{}
+	for nodeID, report := range reports {
+		for _, stored := range report.Copies {
+			if state.IsShardLost(stored.Shard) && (stored.LastSeqNo > 0 || stored.IsDamaged) {
+				shardIDs[stored.Shard], nodeNames[state.Nodes[nodeID].GetName()] = true, true
+			}
+		}
+	}
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	var texts []string
+	for _, id := range slices.Sorted(maps.Keys(shardIDs)) {
+		texts = append(texts, fmt.Sprint(id))
+	}
+	return []Problem{{
+		fmt.Sprintf("There are copies on %s whose indices were lost in `recover-cluster` (shard ids: %s).",
+			joinFirstNames(slices.Sorted(maps.Keys(nodeNames)), maxListedShardCount), joinFirstNames(texts, maxListedShardCount)),
+		"Export them with `syncset salvage --shard-id ID`, and import the files into new indices. To delete the copies, drain each node and replace its disk.",
+	}}
 }
 
 // findSalvageableCopies reports the damaged members of unavailable shards, the copies that an acceptance of data loss has kept,

@@ -191,7 +191,7 @@ func TestCopiesAreComparedByThePositionAfterTheirFetch(t *testing.T) {
 	}
 	for nodeID, expectedCopyID := range map[protocol.NodeID]protocol.CopyID{2: 2, 4: 5, 5: 7} {
 		err := checkPromotedCopy(state, shard, reports, nodeID, false)
-		acceptance := cluster.BuildDataLossAcceptance(shard, rankLiveCopies(state, shard, reports), nodeID)
+		acceptance := state.BuildDataLossRequest(shard.Id, rankLiveCopies(state, shard, reports), nodeID).GetAcceptDataLoss()
 		if err != nil || acceptance.CopyId != expectedCopyID || acceptance.LogCopyId != 4 {
 			t.Errorf("node %d: err=%v acceptance={%v}, expected copy_id=%d and log_copy_id=4", nodeID, err, acceptance, expectedCopyID)
 		}

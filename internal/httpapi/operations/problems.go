@@ -179,6 +179,9 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 				"Free space or delete an index, and writes resume by themselves. Or run " + formatCommand("drain", node.Name) + "."})
 		case node.SlownessEvidence != "" && (!node.IsDraining || node.CountCopiesToDrain() > 0):
 			problems = append(problems, describeSlowNode(node))
+		case node.IsDiskStalled && node.IrreplaceableData != "":
+			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is slow or hung.", node.Name),
+				"Check the disk, and keep its data: the node " + node.IrreplaceableData + "."})
 		case node.IsDiskStalled:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is slow or hung.", node.Name),
 				"Check the disk. If it has failed, restart the node with an empty data directory."})
@@ -190,6 +193,8 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 			if s.Shards.Moving == 0 {
 				problems = append(problems, Problem{describeDrain(node), "No copy is moving. Add a node that can take them, or cancel with " + formatCommand("undrain", node.Name) + "."})
 			}
+		case node.IsDraining && node.IrreplaceableData != "":
+			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained, but cannot be removed yet.", node.Name), "It " + node.IrreplaceableData + "."})
 		case node.IsDraining:
 			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run " + formatCommand("remove-node", node.Name) + ", or " + formatCommand("undrain", node.Name) + "."})
 		}

@@ -105,5 +105,5 @@ func (h *handlers) discardOnNode(ctx context.Context, node *protocol.Node, shard
 		}
 		shardIDs = report.Quarantine.UnprovenShardIDs
 	}
-	return h.catalog.DiscardQuarantine(ctx, node.Id, shardIDs)
+	return h.catalog.DiscardQuarantine(ctx, node.Id, shardIDs, false)
 }

@@ -41,21 +41,14 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 	}
 }
 
-// newChangeHandler returns a handler that builds a request from a current state, and relays it.
+// newChangeHandler returns a handler that builds a request from a current state, and relays it. It repeats both if the state
+// no longer is as the request expects. It holds no permit for conditional changes, because buildRequest can wait for a silent node.
 func (h *handlers) newChangeHandler(buildRequest func(*rest.Call, *cluster.State) (*protocol.AdminRequest, error)) func(*rest.Call) error {
 	return func(call *rest.Call) error {
-		state, err := h.catalog.RefreshState(call.GetDeadline())
-		if err != nil {
+		if _, err := h.catalog.RefreshState(call.GetDeadline()); err != nil {
 			return err
 		}
-		request, err := buildRequest(call, state)
-		if err != nil {
-			return err
-		}
-		if request.GetRemoveNode() == h.catalog.GetNodeID() {
-			return rest.NewArgumentError("a node stops when it is removed, and cannot confirm that; %s", OwnRemovalAdvice)
-		}
-		if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), request); err != nil {
+		if err := h.catalog.RepeatAfterConflicts(call, func(state *cluster.State) (*protocol.AdminRequest, error) { return buildRequest(call, state) }); err != nil {
 			return err
 		}
 		return call.WriteAcknowledged()

@@ -21,7 +21,7 @@ const (
 // findUnavailableShards names the first shards without a primary and the nodes that they wait for, and fills in the
 // commands that give up their missing copies.
 func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
-	var shardNames []string
+	var shardNames, unlistedCopies []string
 	advice, downNames, oldDiskNames := dataLossAdvice{}, map[string]bool{}, map[string]bool{}
 	for shard := range view.IterateShards {
 		if view.GetShardHealth(shard) != cluster.HealthRed || shard.IsRestoring {
@@ -53,6 +53,9 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		if isAccepted {
 			advice[target] = append(advice[target], number)
 		}
+		if names := listNodesWithLaterUnlistedCopies(view.State, reports, shard); len(names) > 0 {
+			unlistedCopies = append(unlistedCopies, fmt.Sprintf("%s on %s", formatCommand("salvage", "--shard-id", fmt.Sprint(shard.Id)), strings.Join(names, " and ")))
+		}
 	}
 	if shardNames == nil {
 		return problems
@@ -67,9 +70,31 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		description += " The copies on " + names + " are on old disks, and may lack acknowledged writes."
 		remedy = describeOldDiskRemedy(remedy, names, len(downNames) > 0)
 	}
+	if len(unlistedCopies) > 0 {
+		remedy += " Running nodes have outdated copies that no shard can continue from. Before you delete the index, restore it or accept a loss, export them: " +
+			joinFirstNames(unlistedCopies, maxAdvisedCommandCount) + "."
+	}
 	remedy += advice.formatCommands(false, " Only if the disks with the other copies are lost: ") +
 		advice.formatCommands(true, " Only if all disks with their data are lost, restore a snapshot, or start the shards empty: ")
 	return append(problems, Problem{description, remedy})
+}
+
+// listNodesWithLaterUnlistedCopies names the nodes with a copy that shard no longer lists, as during its rebuild, and that has more
+// entries than accept-data-loss could continue from.
+func listNodesWithLaterUnlistedCopies(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport, shard *protocol.Shard) (names []string) {
+	var bestPosition protocol.Position
+	if candidates := rankLiveCopies(state, shard, reports); len(candidates) > 0 {
+		bestPosition = candidates[0].ReachedPosition
+	}
+	for id, report := range reports {
+		if slices.ContainsFunc(report.Copies, func(stored service.CopyReport) bool {
+			return stored.Shard == shard.Id && !shard.IsCopyListed(stored.Copy, id) && (protocol.Position{Term: stored.LastTerm, SeqNo: stored.LastSeqNo}).Compare(bestPosition) > 0
+		}) {
+			names = append(names, state.Nodes[id].GetName())
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // listStoppedCandidates names the nodes that are down, and whose copies could continue from the log copy that an operator's command has attached.

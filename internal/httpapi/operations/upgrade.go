@@ -27,7 +27,7 @@ func (h *handlers) handleFinalizeUpgrade(call *rest.Call) error {
 			return rest.NewArgumentError("upgrade or remove these processes first: %s", outdated)
 		}
 	}
-	if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: true}}); err != nil {
+	if err := h.catalog.SendChange(call, &protocol.AdminRequest{Operation: &protocol.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: true}}); err != nil {
 		return err
 	}
 	return call.WriteJSON(FinalizationResponse{IsAcknowledged: true, ClusterVersion: h.catalog.GetState().ClusterVersion})

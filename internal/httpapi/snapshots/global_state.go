@@ -52,6 +52,7 @@ func (r *request) sendConcurrently(requests []*protocol.AdminRequest) error {
 	senders.SetLimit(maxConcurrentRequests)
 	deadline := r.GetDeadline()
 	for _, request := range requests {
+		request.Requester = r.GetRequester()
 		senders.Go(func() error {
 			_, err := r.catalog.SendAdminRequest(deadline, request)
 			return err
@@ -97,7 +98,7 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 	}
 	// The users go first, because a gateway's request to change them is refused.
 	for _, request := range userRequests {
-		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), request); err != nil {
+		if err := r.catalog.SendChange(r.Call, request); err != nil {
 			return nil, err
 		}
 	}

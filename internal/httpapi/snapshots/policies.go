@@ -88,7 +88,7 @@ func (r *request) putPolicy() error {
 		return err
 	}
 	var request *protocol.AdminRequest
-	err = r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (_ *protocol.AdminRequest, err error) {
+	err = r.catalog.CommitConditionalChange(r.Call, func(state *cluster.State) (_ *protocol.AdminRequest, err error) {
 		switch _, previous := state.FindSnapshotPolicy(name); {
 		case previous == nil && !isCreation:
 			return nil, newPolicyMissingError(name)
@@ -151,7 +151,7 @@ func newPolicyMissingError(name string) error {
 
 // changePolicy commits the request that buildRequest derives from the policy in the path.
 func (r *request) changePolicy(buildRequest func(*cluster.State, *protocol.Repository, *protocol.SnapshotPolicy) (*protocol.AdminRequest, error)) error {
-	return r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	return r.catalog.CommitConditionalChange(r.Call, func(state *cluster.State) (*protocol.AdminRequest, error) {
 		record, policy := state.FindSnapshotPolicy(r.GetVariable("policy"))
 		if policy == nil {
 			return nil, newPolicyMissingError(r.GetVariable("policy"))

@@ -65,7 +65,7 @@ func (r *request) deleteRepository() error {
 // failing only if the repository leaves its location.
 func (r *request) replaceRepository(name string, definition *protocol.Repository) error {
 	var expected *protocol.Repository
-	err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	err := r.catalog.CommitConditionalChange(r.Call, func(state *cluster.State) (*protocol.AdminRequest, error) {
 		expected = state.Repositories[name]
 		var conflict string
 		keepsDeletions := len(expected.GetDeletingIds()) > 0 && definition != nil && repository.GetLocationSetting(expected) == repository.GetLocationSetting(definition)

@@ -46,6 +46,5 @@ func (p restoreProgress) formatSetting() string {
 }
 
 func (r *request) storeRestoreProgress(value string) error {
-	_, err := r.catalog.SendAdminRequest(r.GetDeadline(), newSettingsChange(map[string]string{settingRestoringIndices: value}))
-	return err
+	return r.catalog.SendChange(r.Call, newSettingsChange(map[string]string{settingRestoringIndices: value}))
 }

@@ -143,6 +143,5 @@ func (r *request) newConcurrencyError(name, format string, arguments ...any) err
 
 // commitSnapshotChange needs VersionOrderedSnapshots.
 func (r *request) commitSnapshotChange(change *protocol.SnapshotChange) error {
-	_, err := r.catalog.SendAdminRequest(r.GetDeadline(), r.repository.NewSnapshotChange(change))
-	return err
+	return r.catalog.SendChange(r.Call, r.repository.NewSnapshotChange(change))
 }

@@ -111,7 +111,7 @@ func (r *request) startSnapshot(snapshot *service.Backup, indices []*protocol.In
 
 // addTask makes the nodes upload the shards of a started snapshot. After a refusal it frees the snapshot's name.
 func (r *request) addTask(snapshot *service.Backup) error {
-	err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	err := r.catalog.CommitConditionalChange(r.Call, func(state *cluster.State) (*protocol.AdminRequest, error) {
 		record := state.Repositories[r.repository.Name]
 		if !record.HasLocation(r.repository) {
 			return nil, r.newSnapshotError(http.StatusConflict, "snapshot_exception", snapshot.Name, "the repository was changed meanwhile")

@@ -154,7 +154,7 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 			return call.WriteJSON(response)
 		}
 		setStateVersions(change, &request, source)
-		_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}})
+		err = h.catalog.SendChange(call, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}})
 		if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return rest.NewError(http.StatusConflict, MetadataConflictErrorType, "the metadata has changed after [state_version]; read both sites again")
 		} else if err != nil {

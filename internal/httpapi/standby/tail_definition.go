@@ -171,7 +171,7 @@ func (h *handlers) mergeDefinition(call *rest.Call, indexUUID string, source *pr
 		if request == nil {
 			return unmergedChanges, nil
 		}
-		if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), request); err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
+		if err := h.catalog.SendChange(call, request); err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return nil, err
 		}
 	}

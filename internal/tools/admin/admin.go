@@ -40,16 +40,16 @@ func (o Operator) SetDraining(ctx context.Context, name string, isDraining bool)
 	return o.Client.SendJSON(ctx, method, "/_syncset/nodes/"+url.PathEscape(name)+"/drain", nil, nil)
 }
 
-// WaitUntilDrained calls onProgress with each new count of the node's remaining copies.
-func (o Operator) WaitUntilDrained(ctx context.Context, name string, onProgress func(copyCount int)) error {
+// WaitUntilDrained calls onProgress with each new count of the node's remaining copies. It returns NodeStatus.IrreplaceableData.
+func (o Operator) WaitUntilDrained(ctx context.Context, name string, onProgress func(copyCount int)) (irreplaceableData string, _ error) {
 	lastCount := 0
-	return o.waitForStatus(ctx, func(status *operations.Status) (pending string, err error) {
+	err := o.waitForStatus(ctx, func(status *operations.Status) (pending string, err error) {
 		index := slices.IndexFunc(status.Nodes, func(node operations.NodeStatus) bool { return node.Name == name })
 		if index < 0 || !status.Nodes[index].IsDraining {
 			return "", fmt.Errorf("node %s is no longer draining", name)
 		}
 		count := status.Nodes[index].CountCopiesToDrain()
-		if count == 0 {
+		if irreplaceableData = status.Nodes[index].IrreplaceableData; count == 0 {
 			return "", nil
 		}
 		if count != lastCount {
@@ -58,6 +58,7 @@ func (o Operator) WaitUntilDrained(ctx context.Context, name string, onProgress 
 		}
 		return fmt.Sprintf("node %s still has %d copies, and keeps draining", name, count), nil
 	})
+	return irreplaceableData, err
 }
 
 // RemoveNode deletes a drained or dead node from the cluster. A running node then exits. That node refuses its

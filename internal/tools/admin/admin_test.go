@@ -32,7 +32,8 @@ func TestDrainWaitsForCopiesThatAreStillArriving(t *testing.T) {
 	httpClient, err := client.New(client.Options{URLs: []string{server.URL}})
 	testutil.RequireNoError(t, err)
 	var counts []int
-	testutil.RequireNoError(t, Operator{httpClient}.WaitUntilDrained(t.Context(), "node1", func(count int) { counts = append(counts, count) }))
+	_, err = Operator{httpClient}.WaitUntilDrained(t.Context(), "node1", func(count int) { counts = append(counts, count) })
+	testutil.RequireNoError(t, err)
 	if !slices.Equal(counts, []int{2, 1}) {
 		t.Fatalf("copy counts are %v, expected [2 1]", counts)
 	}

@@ -64,7 +64,7 @@ func removeNode(ctx context.Context, s *Session) error {
 	if err := operator.SetDraining(ctx, node.Name, true); err != nil {
 		return err
 	}
-	if err := operator.WaitUntilDrained(drainContext, node.Name, func(int) {}); err != nil {
+	if _, err := operator.WaitUntilDrained(drainContext, node.Name, func(int) {}); err != nil {
 		return err
 	}
 	s.AddAnnotation("%s is removed", node.Name)

@@ -1,0 +1,7 @@
+package mutation
+
+func init() {
+	mutations = append(mutations, mutation{name: "accept a data loss after a copy has returned", scenario: "accept_data_loss_after_a_return", patches: []patch{
+		{"cluster/data_loss.go", "s.ExpectShard(request, id)", ""},
+	}})
+}
