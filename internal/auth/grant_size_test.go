@@ -35,9 +35,7 @@ func TestUserBeyondTheGrantLimitGets400(t *testing.T) {
 	backend := apitest.NewBackend()
 	client := apitest.StartServer(t, httpapi.Options{
 		Backend: backend, ExtraRoutes: NewRoutes(catalog.New(backend)),
-		Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
-			return &principal{Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}}, nil
-		},
+		Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) { return nil, nil },
 	})
 	const body = `{"password":"ssk_AAAAAAAAAAAAAAAAAAAAAAAAAA","grants":["read:scans"]}`
 	client.RequireStatus(200, "PUT "+UsersPath+"/first", body)
