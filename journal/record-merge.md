@@ -58,6 +58,8 @@ An ordinary write pays for one comparison, and 16 bytes in each write, entry and
 
 ## Limits
 
+[A later change](imports-decided-once.md) moved the comparison of versions into the primary too.
+
 - Two copies whose last 16 terms do not overlap, or whose shared terms have no ids, give conflicts instead of decisions.
 - Before `finalize-upgrade` a merge has no origin, so it only stores missing keys. A primary that still runs 0.4.0 let a higher timestamp win, until [a later test](tests/request-and-merge-fixes.md) led to a fix.
 - An index without replicas has no commit records, so the last acknowledged writes before a crash are listed as unconfirmed.

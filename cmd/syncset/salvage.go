@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -44,6 +45,10 @@ func newSalvageCommand() *cobra.Command {
 		if result.UnconfirmedCount > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "%d of those lines have \"_unconfirmed\":true, because their writes may never have been acknowledged, or may have been deleted since; "+
 				"syncset import lists them instead of storing them\n", result.UnconfirmedCount)
+		}
+		if result.HasUnlistedPurges {
+			return errors.New("the file is empty, and cannot show an import that the copies have purged deletions; " +
+				"any document that the index has from an older copy of this shard may be a deleted one")
 		}
 		return nil
 	}

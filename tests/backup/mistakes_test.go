@@ -218,3 +218,16 @@ func TestPlainImportKeepsLaterWritesOfAnOriginalThatWasRestored(t *testing.T) {
 		s.requireStatus(200, "GET /scans/_doc/"+id, "", state)
 	}
 }
+
+func TestPlainImportOfARestoredIndexRevivesNoPurgedDeletion(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--tombstone-retention", "1s"}})
+	s.requireStatus(200, "PUT /scans", `{"settings": {"number_of_shards": 1, "number_of_replicas": 0}}`)
+	s.requireStatus(201, "PUT /scans/_doc/erased", "{}")
+	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+	s.requireStatus(200, "POST /_snapshot/backups/monday/_restore?wait_for_completion=true", formatRename("scans", "scans-restored"))
+	s.requireStatus(200, "DELETE /scans/_doc/erased", "")
+	s.waitForText("/_syncset/changes/scans", `"changes":[]`)
+	assertPlainImport(t, cluster, "scans", exportLines(t, cluster, "scans-restored"), transfer.ImportResult{Rejected: 1})
+	s.requireStatus(404, "GET /scans/_doc/erased", "")
+}

@@ -50,10 +50,13 @@ func Decide(write *protocol.Write, current *protocol.Document, target *partition
 
 // decideForMissingKey must allow for records that a purge or an expiry has removed, from target or from a copy that was merged into it.
 func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo uint64, target *partition.Summary) Decision {
+	storesMissing, wasStored := write.Flags&protocol.FlagStoresMissing != 0, offered.seqNo != 0 && offered.seqNo <= commonSeqNo
 	switch removedSeqNo := target.RemovedSeqNo; {
-	case write.Flags&protocol.FlagStoresMissing != 0:
+	case storesMissing && wasStored && target.PurgeHorizon > commonSeqNo: // One of those tombstones may have been this key's.
+		return Conflict
+	case storesMissing:
 		return Apply
-	case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:
+	case wasStored:
 		return Superseded
 	case write.Action != protocol.ActionDelete && isOutdatedByMergedCopy(offered, target):
 		return Conflict

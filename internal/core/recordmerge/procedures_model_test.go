@@ -66,8 +66,15 @@ func exportSnapshot(c *modelCopy) (file []offeredLine) {
 	return file
 }
 
+// wasDeletedIn reports whether the log of c has the line's entry, and ends its key with a deletion.
+func (l *offeredLine) wasDeletedIn(c *modelCopy) bool {
+	summary, offered := c.summarizeEntries(len(c.entries)), decodeOrigin(l.write.Origin)
+	isInLog := offered.isAtOrBefore(origin{seqNo: summary.Applied.SeqNo, history: summary.GetLineage()})
+	return isInLog && c.findLastEntry(l.Key, len(c.entries)).Operation.IsDeletion()
+}
+
 // explainStoring returns why p may store line over last, whose record is current, or "" if it must not.
-func explainStoring(p procedure, line offeredLine, last modelEntry, current *protocol.Document) string {
+func explainStoring(p procedure, line offeredLine, target *modelCopy, last modelEntry, current *protocol.Document) string {
 	areVersionsSet := line.isExternal && last.isExternal && !last.followsRepair && current.IsStored()
 	hasTimestamps := p.input == restoredInput && current.Version >= protocol.MinTimestampVersion
 	switch {
@@ -77,13 +84,13 @@ func explainStoring(p procedure, line offeredLine, last modelEntry, current *pro
 		return ""
 	case line.writes.includes(last.ownWrite):
 		return "follows the stored record"
-	case p.input == restoredInput && !current.IsStored():
+	case p.input == restoredInput && !current.IsStored() && !line.wasDeletedIn(target):
 		return "restores a missing document"
 	case p.input == restoredInput && !current.IsLive:
 		return ""
 	case areVersionsSet && line.Version > current.Version && (hasTimestamps || p.options&protocol.MergePrefersHigherVersion != 0):
 		return "has a higher external version"
-	case line.Operation.IsDeletion() && !current.IsLive && line.Version > current.Version && !(current.IsStored() && last.followsRepair):
+	case line.Operation.IsDeletion() && !current.IsLive && line.Version > current.Version && (!current.IsStored() || !last.followsRepair):
 		return "raises a tombstone"
 	default:
 		return ""
@@ -119,7 +126,7 @@ func (m *model) runProcedure(p procedure, target *modelCopy, line offeredLine) (
 	}
 	switch {
 	case hasEntry && (p.isForced || mayLowerVersion || entry.Version >= current.Version):
-		reason = explainStoring(p, line, last, &current)
+		reason = explainStoring(p, line, target, last, &current)
 	case result.Outcome == protocol.OutcomeSuperseded:
 		reason = explainOmission(line, last, &current)
 	case !hasEntry:
@@ -188,12 +195,11 @@ func TestModelOfTheProceduresReplacesNoLaterWrite(t *testing.T) {
 func TestModelOffersNothingThatADamagedCopyHasPurged(t *testing.T) {
 	runSeeds(t, func(m *model) {
 		source := m.primaries[0]
-		for range modelStepCount / 2 {
-			[]func(*modelCopy){func(c *modelCopy) { m.writeAsClient(c) }, m.removeRecords, m.stopCopy}[max(0, m.random.IntN(6)-3)](source)
+		for range modelStepCount / 6 {
+			m.writeAsClient(source)
+			m.stopCopy(source)
 		}
-		if len(m.stoppedCopies) == 0 {
-			return
-		}
+		source.appendEntry(1, protocol.Entry{Operation: protocol.OperationPurge, Version: uint64(len(source.entries) - m.random.IntN(3))}, 0)
 		outdated, summary := m.stoppedCopies[m.random.IntN(len(m.stoppedCopies))], source.summarizeEntries(len(source.entries))
 		for _, line := range m.salvageCopies([]modelCopy{outdated, *source}, true) {
 			last := source.findLastEntry(line.Key, len(source.entries))

@@ -31,3 +31,16 @@ func TestPurgesOfTheShardItselfAreNotReported(t *testing.T) {
 		t.Errorf("decision=%d, expected Conflict, which reports nothing", decision)
 	}
 }
+
+func TestPurgesAreReportedIfTermsWithoutIDsMayBeShared(t *testing.T) {
+	var source modelCopy
+	source.appendEntry(1, protocol.NewNoop(protocol.TermID{}), 0)
+	source.appendEntry(1, protocol.Entry{Operation: protocol.OperationCreate, Key: getModelKey(0)}, 0)
+	target := source.summarizeEntries(len(source.entries))
+	source.appendEntry(1, protocol.Entry{Operation: protocol.OperationDelete, Key: getModelKey(0)}, 0)
+	latest := source.summarizeEntries(len(source.entries))
+	check := origin{seqNo: purgeCheckSeqNo, history: latest.GetLineage(), purgeHorizon: latest.Applied.SeqNo}
+	if decision := decidePurgeCheck(check, &target); decision != Superseded {
+		t.Errorf("decision=%d, expected the report that the shard may lack the purged deletion", decision)
+	}
+}

@@ -64,7 +64,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 		stored := documents[i]
 		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)
 		call.Output = AppendExportLine(call.Output, &stored)
-		if stored.Term <= restoredTerm && stored.Version > 1 { // Version 1 replaces no later write anyway.
+		if stored.Term <= restoredTerm {
 			call.Output = addRestoredOrigin(call.Output, restoredLineage, &stored)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,6 +31,8 @@ type Result struct {
 	SuffixCount, OmittedRoutineCount int
 	// UnconfirmedCount lines are of entries that no copy knows to be committed.
 	UnconfirmedCount int
+	// HasUnlistedPurges is set if a copy has purged deletions, and no line's origin can tell that to an import.
+	HasUnlistedPurges bool
 	// Skipped names the data that could not be read. It is nil if there was none.
 	Skipped error
 }
@@ -93,6 +96,7 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 			_, _ = buffered.Write(s.value) // Flush returns the error.
 		}
 	})
+	result.HasUnlistedPurges = result.DocumentCount == 0 && slices.ContainsFunc(s.copies, func(c recordmerge.Copy) bool { return c.Summary.PurgeHorizon != 0 })
 	return result, errors.Join(err, buffered.Flush())
 }
 

@@ -261,3 +261,18 @@ func TestOutdatedCopyWithoutManifestRevivesNoPurgedDeletion(t *testing.T) {
 	assertRecords(t, "+a +b? -c", outdated, createCopy(t, parseEntries("term1 +a purge -c purge"), 5, &protocol.Shard{}))
 	assertRecords(t, "+a +b -c", outdated, createCopy(t, parseEntries("term1 +a term2 -c purge"), 5, &protocol.Shard{}))
 }
+
+func TestEmptyFileOfACopyWithPurgesIsReported(t *testing.T) {
+	for text, expected := range map[string]bool{"term1 -a purge": true, "term1 -a": false} {
+		entries := parseEntries(text)
+		directory := createCopy(t, entries, len(entries), &protocol.Shard{})
+		paths, err := filepath.Glob(filepath.Join(directory, "engine", "*.sst"))
+		requireNoError(t, err)
+		for _, path := range paths { // A merge drops a purged tombstone.
+			requireNoError(t, os.Remove(path))
+		}
+		if _, result := exportLines(t, directory); result.HasUnlistedPurges != expected {
+			t.Errorf("%q: result is %+v, expected HasUnlistedPurges=%t", text, result, expected)
+		}
+	}
+}

@@ -90,7 +90,7 @@ func (m *importer) classifyMerge(r *record, stored gjson.Result) {
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q has no document, but no tombstone with this deletion's _version either, so a late write could create it; "+
 			"to store the tombstone, repeat the import with --prefer-higher-version", r.id))
 	case !isFound && r.kind == kindRestored:
-		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot, or may have been; to restore it, import this line with --keep-existing", r.id))
 	case !isFound:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted, or may have been deleted or have expired, in the index or in a later copy that was imported; %s", r.id, remedy))
 	case m.options.PrefersHigherVersion || r.kind == kindRestored:

@@ -48,7 +48,9 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 		return isSkipped
 	})
 	for i := range batch {
-		batch[i].isMerge = batch[i].isMerge || m.lacksWriteRole.Load() && m.isFirstVersion(&batch[i])
+		if m.lacksWriteRole.Load() && m.isFirstVersion(&batch[i]) {
+			batch[i].convertToCreation()
+		}
 	}
 	for len(batch) > 0 {
 		recordCount, send := slices.IndexFunc(batch, func(r record) bool { return !r.fitsInBulk() }), m.sendBulk
@@ -97,7 +99,7 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				conflicts = append(conflicts, pending[i])
 			case client.GetStatusCode(result) == http.StatusForbidden && m.isFirstVersion(&pending[i]):
 				m.lacksWriteRole.Store(true)
-				pending[i].isMerge = true
+				pending[i].convertToCreation()
 				unfinished = append(unfinished, pending[i])
 			case affectsAllDocuments(result):
 				return result
@@ -135,10 +137,17 @@ func affectsAllDocuments(err error) bool {
 		slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, statusError.StatusCode)
 }
 
-// isFirstVersion reports whether r is not a merge yet, and would be one that the role create allows.
+// isFirstVersion reports whether convertToCreation would change r into a merge that the role create allows.
 func (m *importer) isFirstVersion(r *record) bool {
 	isForced := m.options.KeepsExisting || m.options.ReplacesExisting
-	return !isForced && !r.isMerge && !r.isDeletion && r.origin == "" && r.kind != kindSalvaged && r.getVersion() == 1
+	return !isForced && (!r.isMerge || r.kind == kindRestored) && !r.isDeletion && r.kind != kindSalvaged && r.getVersion() == 1
+}
+
+// convertToCreation makes r a merge without an origin, which replaces no record.
+func (r *record) convertToCreation() {
+	if r.isMerge, r.origin, r.versionType = true, "", ""; r.kind == kindRestored {
+		r.kind = kindPlain
+	}
 }
 
 // selectOperation returns the action that writes r, and its parameters other than the version.
