@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -32,10 +33,11 @@ func TestGrantsOfAllUsersAreLimited(t *testing.T) {
 }
 
 func TestUserBeyondTheGrantLimitGets400(t *testing.T) {
-	backend := apitest.NewBackend()
+	backend, administrator := apitest.NewBackend(), &protocol.User{Name: "admin", Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}}
+	backend.ApplyChange(clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_PutUser{PutUser: administrator}}))
 	client := apitest.StartServer(t, httpapi.Options{
 		Backend: backend, ExtraRoutes: NewRoutes(catalog.New(backend)),
-		Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) { return nil, nil },
+		Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) { return (*principal)(administrator), nil },
 	})
 	const body = `{"password":"ssk_AAAAAAAAAAAAAAAAAAAAAAAAAA","grants":["read:scans"]}`
 	client.RequireStatus(200, "PUT "+UsersPath+"/first", body)
