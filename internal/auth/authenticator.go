@@ -18,6 +18,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/userstamp"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -35,7 +36,7 @@ type digest [sha256.Size]byte
 type attempt digest
 
 func newAttempt(user *protocol.User, credentialsDigest digest) attempt {
-	return sha256.Sum256(bytes.Join(append(listHashes(user), credentialsDigest[:]), nil))
+	return sha256.Sum256(bytes.Join(append(userstamp.ListHashes(user), credentialsDigest[:]), nil))
 }
 
 // attemptSet is emptied when it has more entries than a whole revoked fleet causes.
@@ -201,7 +202,7 @@ func (a *Authenticator) compareAndCache(user *protocol.User, credentialsDigest d
 	if a.isRejected(current) || a.isAccepted(user, credentialsDigest) {
 		return nil
 	}
-	slowHashes := slices.DeleteFunc(listHashes(user), isFastHash)
+	slowHashes := slices.DeleteFunc(userstamp.ListHashes(user), isFastHash)
 	if len(slowHashes) == 0 {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/userstamp"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -29,7 +30,8 @@ type userSizes struct {
 func computeUserSizes(state *cluster.State) (sizes userSizes) {
 	for user, source := range state.IterateGrantLists(maps.Values(state.Users)) {
 		if source != nil {
-			sizes.encodedUsers += proto.Size(&protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes}) + maxUserNameLength
+			sizes.encodedUsers += proto.Size(&protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes,
+				Stamp: user.Stamp, Revocations: user.Revocations}) + maxUserNameLength
 			continue
 		}
 		for _, grant := range user.Grants {
@@ -38,22 +40,28 @@ func computeUserSizes(state *cluster.State) (sizes userSizes) {
 		sizes.encodedGrants += proto.Size(&protocol.User{Grants: user.Grants})
 		sizes.encodedUsers += proto.Size(user)
 	}
+	for _, tombstone := range state.UserTombstones {
+		sizes.encodedUsers += proto.Size(tombstone)
+	}
 	return sizes
 }
 
 // checkTotalGrantSize refuses only more users or larger grants, so that a cluster above a limit can change passwords and remove grants.
 func checkTotalGrantSize(state *cluster.State, changes *protocol.UserChanges) error {
-	if !slices.ContainsFunc(changes.Users, func(user *protocol.User) bool { return !slices.Equal(user.Grants, state.Users[user.Name].GetGrants()) }) {
+	users := listStoredUsers(changes)
+	if !slices.ContainsFunc(users, func(user *protocol.User) bool {
+		return !userstamp.AreGrantsEqual(user.Grants, state.Users[user.Name].GetGrants())
+	}) {
 		return nil
 	}
-	next := state.PreviewUsers(changes.Users)
+	next := state.PreviewUsers(users)
 	sizes := computeUserSizes(next)
 	if sizes.encodedUsers <= maxEncodedUserSize && sizes.decodedGrants <= maxTotalGrantSize {
 		return nil
 	}
 	previous := computeUserSizes(state)
 	if sizes.encodedUsers > maxEncodedUserSize && (sizes.encodedGrants > previous.encodedGrants || len(next.Users) > len(state.Users)) {
-		return rest.NewArgumentError("the names, password hashes and grants of all users would take %d bytes, expected at most %d; use fewer or shorter grants", sizes.encodedUsers, maxEncodedUserSize)
+		return rest.NewArgumentError("the names, password hashes and grants of all users, with the records of deleted ones, would take %d bytes, expected at most %d; use fewer or shorter grants", sizes.encodedUsers, maxEncodedUserSize)
 	}
 	if sizes.decodedGrants > max(maxTotalGrantSize, previous.decodedGrants) {
 		return rest.NewArgumentError("the grants of all users would take %d bytes, expected at most %d; use patterns in place of lists of indices", sizes.decodedGrants, maxTotalGrantSize)

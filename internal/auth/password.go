@@ -78,10 +78,3 @@ func matchesFastHash(user *protocol.User, credentials []byte) bool {
 	expected := computeFastHash(credentials)
 	return hasHashWhere(user, func(hash []byte) bool { return subtle.ConstantTimeCompare(hash, expected[:]) == 1 })
 }
-
-func listHashes(user *protocol.User) [][]byte {
-	if user == nil {
-		return nil
-	}
-	return append([][]byte{user.PasswordHash}, user.OldPasswordHashes...)
-}

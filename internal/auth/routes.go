@@ -173,14 +173,14 @@ func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.
 // and leave none, it also expects another administrator, and fails if there is none.
 func addExpectedUsers(state *cluster.State, changes *protocol.UserChanges) error {
 	names := slices.Clone(changes.DeletedNames)
-	for _, user := range changes.Users {
+	for _, user := range slices.Concat(changes.Users, changes.MergedUsers) {
 		names = append(names, user.Name)
 	}
 	for _, name := range names {
 		changes.ExpectedUsers = append(changes.ExpectedUsers, state.GetExpectedUser(name))
 	}
 	administratorIndex := slices.IndexFunc(changes.ExpectedUsers, isAdministrator)
-	if administratorIndex < 0 || slices.ContainsFunc(changes.Users, isAdministrator) {
+	if administratorIndex < 0 || slices.ContainsFunc(listStoredUsers(changes), isAdministrator) {
 		return nil
 	}
 	for name, user := range state.Users {

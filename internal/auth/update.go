@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/userstamp"
 )
 
 // maxSlowHashCount bounds the bcrypt work of one request to about a second.
@@ -47,6 +48,7 @@ func hashPasswords(updates map[string]UserUpdate) (hashes map[string][]byte, err
 // applyTo returns the user of this name after the update.
 func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash []byte) (*protocol.User, error) {
 	existing := state.Users[name]
+	// From cluster.VersionUserStamps on, the state machine replaces the versions with those of the commit.
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
 	if state.HasVersion(cluster.VersionStandby) {
 		user.ChangeVersion, user.CreationVersion = state.Version+1, existing.GetCreationVersion()
@@ -67,7 +69,7 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 		passwordErr = errors.New("keep_old_password=true needs a new password")
 	case keepsOldPassword:
 		user.PasswordHash = newPasswordHash
-		user.OldPasswordHashes = slices.DeleteFunc(listHashes(existing), func(hash []byte) bool { return bytes.Equal(hash, newPasswordHash) })
+		user.OldPasswordHashes = slices.DeleteFunc(userstamp.ListHashes(existing), func(hash []byte) bool { return bytes.Equal(hash, newPasswordHash) })
 		if len(user.OldPasswordHashes) > maxOldPasswordCount {
 			passwordErr = fmt.Errorf("at most %d old passwords can stay valid; revoke them first", maxOldPasswordCount)
 		}

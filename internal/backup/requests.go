@@ -87,7 +87,7 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 	case service.RepositoryPrepareRestore:
 		if response.Metadata, err = r.ReadMetadata(ctx, snapshot.ID); err == nil {
 			if !snapshot.IncludesGlobalState {
-				response.Metadata.Users, response.Metadata.Templates = nil, nil
+				response.Metadata.Users, response.Metadata.UserTombstones, response.Metadata.Templates = nil, nil, nil
 			}
 			err = checkFiles(ctx, r, snapshot)
 		}
@@ -154,7 +154,7 @@ func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, r
 	all := state.BuildSnapshot()
 	metadata := &protocol.StateDelta{ClusterId: all.ClusterId, Indices: indices}
 	if snapshot.IncludesGlobalState {
-		metadata.Templates, metadata.Users, metadata.Settings = all.Templates, all.Users, all.Settings
+		metadata.Templates, metadata.Users, metadata.UserTombstones, metadata.Settings = all.Templates, all.Users, all.UserTombstones, all.Settings
 	}
 	// Two concurrent starts with one name can each find the other and give up. They then try again, at different times.
 	for {

@@ -64,7 +64,11 @@ func (s secureSite) promoteIndex(t *testing.T, name string) {
 }
 
 func startReplicator(t *testing.T, from, to secureSite, flags ...string) *devcluster.Process {
-	command := append([]string{testcluster.GetExecutable(t)}, listReplicateArguments(from, to, flags...)...)
+	return startCommand(t, listReplicateArguments(from, to, flags...)...)
+}
+
+func startCommand(t *testing.T, arguments ...string) *devcluster.Process {
+	command := append([]string{testcluster.GetExecutable(t)}, arguments...)
 	replicator := devcluster.NewProcess(devcluster.Spec{Name: "replicator"}, command, filepath.Join(t.TempDir(), "log"))
 	testutil.RequireNoError(t, replicator.Start())
 	t.Cleanup(replicator.Kill)

@@ -104,21 +104,30 @@ func TestTailMergesTheUsersOfASourceThatHasReturnedToDiskImages(t *testing.T) {
 
 // startSitesWithRepository is startSitesWithUsers for sites that can both read a snapshot.
 func startSitesWithRepository(t *testing.T, names ...string) (east, west secureSite) {
-	options := devcluster.Options{NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--repository-path=" + t.TempDir()}}
-	east.Cluster, east.login = startSecureSite(t, options)
-	west.Cluster, west.login = startSecureSite(t, options)
+	east, west = startEmptySites(t, 0)
 	copyUsers(t, east, west, names...)
 	return east, west
+}
+
+func startEmptySites(t *testing.T, gatewayCount int) (east, west secureSite) {
+	options := devcluster.Options{NodeCount: 1, ControllerCount: 1, GatewayCount: gatewayCount, NodeFlags: []string{"--repository-path=" + t.TempDir()}}
+	east.Cluster, east.login = startSecureSite(t, options)
+	west.Cluster, west.login = startSecureSite(t, options)
+	return east, west
+}
+
+func restoreStandby(from, to secureSite, name, moreMembers string) {
+	from.RequireStatus(http.StatusCreated, http.MethodPost, "/"+name+"/_doc", "{}")
+	from.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type":"fs","settings":{"location":"backups"}}`)
+	from.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/seed?wait_for_completion=true", "")
+	to.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type":"fs","settings":{"location":"backups","readonly":true}}`)
+	to.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/seed/_restore?wait_for_completion=true", `{"indices":"`+name+`","index_settings":{"index.standby":true}`+moreMembers+"}")
 }
 
 // promoteRestoredIndex seeds a standby from a snapshot, and promotes it before a replicator has run.
 func promoteRestoredIndex(t *testing.T, from, to secureSite, name string) {
 	t.Helper()
-	from.RequireStatus(http.StatusCreated, http.MethodPost, "/"+name+"/_doc", "{}")
-	from.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type":"fs","settings":{"location":"backups"}}`)
-	from.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/seed?wait_for_completion=true", "")
-	to.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type":"fs","settings":{"location":"backups","readonly":true}}`)
-	to.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/seed/_restore?wait_for_completion=true", `{"indices":"`+name+`","index_settings":{"index.standby":true}}`)
+	restoreStandby(from, to, name, "")
 	requireCommand(t, append([]string{"promote-standby", "--allow-incomplete", "--index", name, "--url", joinURLs(to.Cluster)}, listLoginFlags("--", to.login)...)...)
 }
 

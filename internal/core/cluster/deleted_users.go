@@ -10,7 +10,8 @@ import (
 )
 
 // A pending tail can have the creation of a user whose name a client has deleted since the promotion. So a promoted
-// index keeps tombstones of users for as long as it keeps those of its documents.
+// index keeps tombstones of users for as long as it keeps those of its documents. They also match
+// a user that State.UserTombstones cannot, because this cluster has never seen it.
 
 // maxUserTombstoneCount bounds StandbyMetadata.deleted_user_hashes. A full list matches every name.
 const maxUserTombstoneCount = 1024
@@ -45,7 +46,11 @@ func (e *editor) changeUsersForClient(changes *protocol.UserChanges) *protocol.C
 }
 
 // restoresDeletedUser reports whether a client has created and deleted one of the new users of a tail since it was planned.
+// From VersionUserStamps on, that is possible only for a change that was planned before, and has no merged_users.
 func (s *State) restoresDeletedUser(change *protocol.MetadataReplication) bool {
+	if s.HasVersion(VersionUserStamps) {
+		return len(change.UserChanges.GetUsers())+len(change.UserChanges.GetDeletedNames()) > 0
+	}
 	return change.IsTail && slices.ContainsFunc(change.UserChanges.GetUsers(), func(user *protocol.User) bool {
 		return s.Users[user.GetName()] == nil && s.HasUserTombstone(user.GetName())
 	})

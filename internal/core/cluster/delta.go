@@ -23,7 +23,7 @@ func (s *State) BuildSnapshot() *protocol.StateDelta {
 	delta.Nodes = listRecords(s.Nodes)
 	delta.Indices = listRecords(s.Indices)
 	delta.Templates = listRecords(s.Templates)
-	delta.Users = s.listSnapshotUsers()
+	delta.Users, delta.UserTombstones = s.listSnapshotUsers(), listRecords(s.UserTombstones)
 	delta.Repositories = listRecords(s.Repositories)
 	delta.Settings = s.listSettings(slices.Sorted(maps.Keys(s.Settings)))
 	delta.Shards = slices.Collect(s.IterateShards)
@@ -85,6 +85,7 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	applyRecords(&e.templates, delta.Templates, (*protocol.Template).GetName, delta.DeletedTemplateNames)
 	e.putUsers(delta.Users)
 	e.users.deleteRecords(delta.DeletedUserNames...)
+	applyRecords(&e.userTombstones, delta.UserTombstones, (*protocol.User).GetName, delta.DeletedUserTombstoneNames)
 	applyRecords(&e.repositories, delta.Repositories, (*protocol.Repository).GetName, delta.DeletedRepositoryNames)
 	for _, setting := range delta.Settings {
 		e.settings.putRecord(setting.Name, setting.Value)

@@ -67,7 +67,8 @@ type editor struct {
 	settings  mapEditor[string, string]
 	chunks    mapEditor[uint64, *shardChunk]
 
-	repositories mapEditor[string, *protocol.Repository]
+	repositories   mapEditor[string, *protocol.Repository]
+	userTombstones mapEditor[string, *protocol.User]
 
 	changedShardIDs   []protocol.ShardID
 	newAdminOutcomes  []*protocol.AdminOutcome
@@ -83,7 +84,7 @@ func newEditor(base *State) *editor {
 	e.nodes.records = &next.Nodes
 	e.indices.records = &next.Indices
 	e.templates.records = &next.Templates
-	e.users.records = &next.Users
+	e.users.records, e.userTombstones.records = &next.Users, &next.UserTombstones
 	e.settings.records = &next.Settings
 	e.repositories.records = &next.Repositories
 	e.chunks.records = &next.shardChunks
@@ -149,6 +150,7 @@ func (e *editor) buildDelta(baseVersion uint64) *protocol.StateDelta {
 	delta.Indices, delta.DeletedIndexNames = e.indices.listChangedRecords()
 	delta.Templates, delta.DeletedTemplateNames = e.templates.listChangedRecords()
 	delta.Users, delta.DeletedUserNames = e.users.listChangedRecords()
+	delta.UserTombstones, delta.DeletedUserTombstoneNames = e.userTombstones.listChangedRecords()
 	delta.Repositories, delta.DeletedRepositoryNames = e.repositories.listChangedRecords()
 	settingNames, deletedSettingNames := e.settings.listChanges()
 	delta.Settings, delta.DeletedSettingNames = e.listSettings(settingNames), deletedSettingNames

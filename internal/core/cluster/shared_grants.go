@@ -55,6 +55,7 @@ func replaceGrants(user *protocol.User, grants []*protocol.Grant, grantsFrom str
 	return &protocol.User{
 		Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes, Grants: grants, GrantsFrom: grantsFrom,
 		SourceClusterId: user.SourceClusterId, ChangeVersion: user.ChangeVersion, CreationVersion: user.CreationVersion, SourceStateVersion: user.SourceStateVersion,
+		Stamp: user.Stamp, Revocations: user.Revocations,
 	}
 }
 

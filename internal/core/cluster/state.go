@@ -25,6 +25,8 @@ type State struct {
 	Templates map[string]*protocol.Template
 	Users     map[string]*protocol.User
 	Settings  map[string]string
+	// UserTombstones holds the revocations of the names that have no user.
+	UserTombstones map[string]*protocol.User
 	// Repositories holds the locations of snapshots, by name.
 	Repositories map[string]*protocol.Repository
 	// SnapshotDeletionCount rises with each deletion of snapshots and each change of a policy. A restore or a

@@ -57,7 +57,7 @@ func TestPlanChangesOnlyTheUsersThatTheSourceOwns(t *testing.T) {
 		if test.isFailback {
 			source.FormerSource = &protocol.StandbyMetadata{SourceClusterId: "east", SourceStateVersion: 7, HasAllUsers: true}
 		}
-		plan := PlanUsers(state, &protocol.Index{}, source)
+		plan := planVersion5Copy(state, &protocol.Index{}, source)
 		var stored []string
 		for _, user := range plan.Users {
 			stored = append(stored, string(user.PasswordHash), user.SourceClusterId)
@@ -73,7 +73,9 @@ func TestExportNamesAnOwnerOnlyWhileItIsFollowed(t *testing.T) {
 		Users:   map[string]*protocol.User{"a": buildUser("a", "", "write", "north", 0), "b": buildUser("b", "", "write", "west", 0)},
 		Indices: map[string]*protocol.Index{"other": buildFollower("north")},
 	}
-	if users := ExportUsers(state); users[0].SourceClusterId != "north" || users[1].SourceClusterId != "" || state.Users["b"].SourceClusterId != "west" {
+	source := &protocol.SourceMetadata{}
+	ExportUsers(state, source)
+	if users := source.Users; users[0].SourceClusterId != "north" || users[1].SourceClusterId != "" || state.Users["b"].SourceClusterId != "west" {
 		t.Errorf("the exported users are %v, expected only the owner north, and an unchanged state", users)
 	}
 }

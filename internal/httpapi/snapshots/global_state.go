@@ -11,6 +11,8 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/usermerge"
+	"syncset/internal/core/userstamp"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
@@ -68,11 +70,11 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 	users, counts := selectUsers(state, metadata, options.includesUsers)
 	var userRequests, requests []*protocol.AdminRequest
 	if options.excludesUsers {
-		users, counts["restored"], counts["skipped"] = nil, 0, counts["skipped"]+len(users)
+		users, counts["restored"], counts["skipped"] = nil, 0, counts["skipped"]+counts["restored"]
 	} else {
 		userRequests = buildUserRequests(state, users, metadata.ClusterId)
 	}
-	if state.ClusterID != metadata.ClusterId && len(state.Users)+len(users) > 1 && counts["skipped"] == 0 {
+	if state.ClusterID != metadata.ClusterId && len(state.Users)+counts["restored"] > 1 && counts["skipped"] == 0 {
 		userRequests = append(userRequests, newSettingsChange(map[string]string{settingUsersRestored: "true"}))
 	}
 	templateCount := len(state.Templates)
@@ -91,7 +93,7 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 		delete(settings, settingRestoringIndices)
 		requests = append(requests, newSettingsChange(settings))
 	}
-	if userCount := len(state.Users) + len(users); userCount > cluster.MaxUserCount {
+	if userCount := len(state.Users) + counts["restored"]; userCount > cluster.MaxUserCount {
 		return nil, r.newRestoreError("the cluster would have %d users: the limit is %d", userCount, cluster.MaxUserCount)
 	} else if templateCount > cluster.MaxNamedRecordCount {
 		return nil, r.newRestoreError("the cluster would have %d templates: the limit is %d", templateCount, cluster.MaxNamedRecordCount)
@@ -126,16 +128,24 @@ func (r *request) checkRestoredTemplates(state *cluster.State, restored []*proto
 
 // selectUsers never selects an existing user, so a restore can neither bring back an old password nor lock anybody out.
 // A missing user may have been revoked, so it is added only on request, or to a new cluster with just its first user.
+// The result also has the snapshot's tombstones then, so that no other site brings their users back.
 func selectUsers(state *cluster.State, metadata *protocol.StateDelta, isRequested bool) (users []*protocol.User, counts map[string]int) {
 	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
 	isNewCluster := state.ClusterID != metadata.ClusterId && (len(state.Users) <= 1 && state.Settings[settingUsersRestored] == "" || state.Settings[settingRestoringUsers] == metadata.ClusterId)
-	for _, user := range cluster.ExpandUsers(metadata) {
+	for _, saved := range slices.Concat(cluster.ExpandUsers(metadata), metadata.UserTombstones) {
+		var record *protocol.User
+		if state.Users[saved.Name] == nil && (isRequested || isNewCluster) {
+			record = usermerge.RestoreRecord(state, saved, isRequested)
+		}
+		if record != nil {
+			users = append(users, record)
+		}
 		switch {
-		case state.Users[user.Name] != nil:
+		case !userstamp.IsLive(saved):
+		case state.Users[saved.Name] != nil:
 			counts["existing"]++
-		case isRequested || isNewCluster:
+		case userstamp.IsLive(record):
 			counts["restored"]++
-			users = append(users, user)
 		default:
 			counts["skipped"]++
 		}
@@ -151,8 +161,11 @@ func newSettingsChange(values map[string]string) *protocol.AdminRequest {
 func buildUserRequests(state *cluster.State, users []*protocol.User, sourceClusterID string) (requests []*protocol.AdminRequest) {
 	for batch := range iterateBatches(users) {
 		changes := &protocol.UserChanges{Users: batch}
+		if state.HasVersion(cluster.VersionUserStamps) {
+			changes = &protocol.UserChanges{MergedUsers: batch}
+		}
 		for _, user := range batch {
-			changes.ExpectedUsers = append(changes.ExpectedUsers, &protocol.User{Name: user.Name})
+			changes.ExpectedUsers = append(changes.ExpectedUsers, state.GetExpectedUser(user.Name))
 		}
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}})
 	}

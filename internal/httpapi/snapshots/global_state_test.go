@@ -52,7 +52,7 @@ func TestClusterIsNewOnlyUntilItsUsersAreRestored(t *testing.T) {
 
 func TestRestoredUserGetsTheSharedGrantsOfTheSnapshot(t *testing.T) {
 	metadata := &protocol.StateDelta{Users: []*protocol.User{
-		{Name: "first", Grants: []*protocol.Grant{{Role: "read", IndexPattern: "scans"}}}, {Name: "second", GrantsFrom: "first"},
+		{Name: "first", Grants: []*protocol.Grant{{Role: "read", IndexPattern: "scans"}}}, {Name: "second", PasswordHash: []byte("hash"), GrantsFrom: "first"},
 	}}
 	state := cluster.BuildState(&protocol.StateDelta{Users: []*protocol.User{{Name: "first", Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}}}})
 	if users, _ := selectUsers(state, metadata, true); len(users) != 1 || users[0].GrantsFrom != "" || len(users[0].Grants) != 1 || users[0].Grants[0].Role != "read" {

@@ -89,7 +89,7 @@ func (c *metadataCache) describeIndex(state *cluster.State, index *protocol.Inde
 		source.FormerSource = index.StandbyMetadata
 	}
 	if hasUsers {
-		source.Users, source.TailClusterIds, source.Leaderships = standby.ExportUsers(state), standby.ListTailClusters(state), state.GetLeaderships()
+		standby.ExportUsers(state, source)
 	}
 	content, _ := proto.MarshalOptions{Deterministic: true}.Marshal(source) // The state's strings are valid UTF-8.
 	digest := sha256.Sum256(content)
@@ -126,7 +126,7 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 	if call.Principal == nil {
 		source.Users = nil
 	}
-	var shadowedNames []string // A tail's later plans lack them, because its changes then count as copied.
+	var report userReport
 	for {
 		index, err := h.findWritableIndex(call, request.IndexUUID, checkMode)
 		if err != nil {
@@ -141,10 +141,11 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 			return err
 		}
 		change := plan.change
-		shadowedNames = slices.Compact(slices.Sorted(slices.Values(append(shadowedNames, plan.shadowedNames...))))
+		report.addPlan(plan.users, request.IsTail)
 		if change == nil {
 			h.catalog.FenceAliases(slices.Concat(index.UnfencedAliases, catalog.ListAliasNames(index.Aliases)), call.GetDeadline()) // A promotion confirms them in any case.
-			response := map[string]any{"acknowledged": plan.aliasError == nil, "shadowed_users": shadowedNames, "has_lost_source_state": index.StandbyMetadata.GetHasLostSourceState()}
+			response := map[string]any{"acknowledged": plan.aliasError == nil, "has_lost_source_state": index.StandbyMetadata.GetHasLostSourceState()}
+			report.addToResponse(response)
 			if unmergedChanges != nil {
 				response["unmerged_changes"] = unmergedChanges
 			}
@@ -154,13 +155,14 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 			return call.WriteJSON(response)
 		}
 		setStateVersions(change, &request, source)
+		change.HasUserStamps, change.HasLostSourceState = plan.users.HasStamps, hasLostSourceState(state, index, source, &request)
 		err = h.catalog.SendChange(call, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}})
 		if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return rest.NewError(http.StatusConflict, MetadataConflictErrorType, "the metadata has changed after [state_version]; read both sites again")
 		} else if err != nil {
 			return err
 		}
-		call.DescribeChange("users", len(change.UserChanges.GetUsers())+len(change.UserChanges.GetDeletedNames()))
+		call.DescribeChange("users", len(change.UserChanges.GetUsers())+len(change.UserChanges.GetDeletedNames())+len(change.UserChanges.GetMergedUsers()))
 		stored := h.catalog.GetState().FindIndexByUUID(index.Uuid).GetStandbyMetadata()
 		if stored.GetReadStateVersion() == request.StateVersion { // Otherwise a later read has been applied, and this one must end.
 			request.StateVersion = stored.StateVersion
@@ -172,9 +174,6 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 func setStateVersions(change *protocol.MetadataReplication, request *Metadata, source *protocol.SourceMetadata) {
 	change.ReadStateVersion, change.IsTail = request.StateVersion, request.IsTail
 	change.SourceStateVersion, change.SourceLeaderships = request.SourceStateVersion, source.Leaderships
-	for _, user := range change.UserChanges.GetUsers() {
-		user.SourceStateVersion = request.SourceStateVersion
-	}
 }
 
 // MetadataConflictErrorType answers a PUT of metadata that was read before the latest one committed.

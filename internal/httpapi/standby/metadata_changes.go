@@ -5,38 +5,23 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"syncset/internal/auth"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/standby"
 	"syncset/internal/httpapi/catalog"
 )
 
-// maxUserChangeSize bounds the encoded users of one command.
-const maxUserChangeSize = 256 << 10
+// newReplication returns a command that changes nothing, and records that index has the users of source.
+func newReplication(index *protocol.Index, source *protocol.SourceMetadata) *protocol.MetadataReplication {
+	return &protocol.MetadataReplication{IndexUuid: index.Uuid, SourceClusterId: source.ClusterId, ExpectedSettings: index.Settings, Settings: index.Settings, HasAllUsers: true}
+}
 
-// buildReplication returns the next command, or nil if index and the users already follow source. Revocations come first.
-func buildReplication(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, plan standby.UserPlan, aliases *protocol.AliasChange) (_ *protocol.MetadataReplication, err error) {
-	users := &protocol.UserChanges{DeletedNames: plan.DeletedNames[:min(len(plan.DeletedNames), auth.MaxBatchSize)]}
-	for size, i := 0, 0; size < maxUserChangeSize && i < len(plan.Users); i++ {
-		users.Users, size = append(users.Users, plan.Users[i]), size+proto.Size(plan.Users[i])
-	}
-	change := &protocol.MetadataReplication{
-		IndexUuid: index.Uuid, SourceClusterId: source.ClusterId, ExpectedSettings: index.Settings, Settings: index.Settings,
-		HasAllUsers: len(users.DeletedNames) == len(plan.DeletedNames) && len(users.Users) == len(plan.Users),
-	}
-	if len(users.DeletedNames)+len(users.Users) > 0 {
-		change.UserChanges = users
-		return change, auth.PrepareReplicatedUsers(state, users)
-	}
-	if change.Settings, err = mergeSettings(state, index, source); err != nil {
+// buildReplication returns the next command, or nil if the settings and aliases of index already follow source.
+func buildReplication(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, aliases *protocol.AliasChange) (_ *protocol.MetadataReplication, err error) {
+	change := newReplication(index, source)
+	if change.Settings, err = mergeSettings(state, index, source); err != nil || aliases == nil && proto.Equal(change.Settings, index.Settings) {
 		return nil, err
 	}
-	if aliases != nil {
-		change.AliasChange = aliases
-	} else if stored := index.StandbyMetadata; stored.GetHasAllUsers() && stored.SourceClusterId == source.ClusterId && proto.Equal(change.Settings, index.Settings) {
-		return nil, nil
-	}
+	change.AliasChange = aliases
 	return change, nil
 }
 

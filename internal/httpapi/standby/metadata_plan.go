@@ -3,7 +3,6 @@ package standby
 import (
 	"cmp"
 	"net/http"
-	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -15,9 +14,9 @@ import (
 // metadataPlan is the next step of a PUT of metadata.
 type metadataPlan struct {
 	// change is nil once nothing is left to store.
-	change        *protocol.MetadataReplication
-	shadowedNames []string
-	aliasError    error
+	change     *protocol.MetadataReplication
+	users      standby.UserPlan
+	aliasError error
 }
 
 // getUnconfirmedClock returns Metadata.RetentionClockNs.
@@ -29,50 +28,43 @@ func getUnconfirmedClock(state *cluster.State, index *protocol.Index) int64 {
 	return int64(state.RetentionClock)
 }
 
+// planReplication stores the users first, so that no refusal of a setting delays a revocation.
 func planReplication(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, request *Metadata) (plan metadataPlan, err error) {
-	var users standby.UserPlan
-	if len(source.Users) > 0 && source.ClusterId != state.ClusterID {
-		users = standby.PlanUsers(state, index, source)
+	plan.users = planUsers(state, index, source, request)
+	if plan.change, err = buildUserChange(state, index, source, plan.users); plan.change != nil {
+		return plan, err
 	}
-	aliases, aliasError := planAliases(state, index, source)
-	plan.shadowedNames, plan.aliasError = users.ShadowedNames, aliasError
-	if plan.change, err = buildReplication(state, index, source, users, aliases); plan.change == nil && err == nil {
-		plan.change = buildConfirmation(index, source, request.SourceStateVersion, min(request.RetentionClockNs, int64(state.RetentionClock)))
+	var aliases *protocol.AliasChange
+	aliases, plan.aliasError = planAliases(state, index, source)
+	if plan.change, err = buildReplication(state, index, source, aliases); plan.change == nil && err == nil {
+		plan.change = buildConfirmation(state, index, source, request, plan.users)
 	}
 	return plan, err
 }
 
-// planTail merges the source's unsent changes of users, and then records its state as the copied one.
+// planTail merges the source's users, and then records its state as the copied one.
 func planTail(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, request *Metadata) (plan metadataPlan, err error) {
 	if len(source.Users) == 0 || cmp.Or(index.StandbyMetadata.GetSourceClusterId(), source.ClusterId) != source.ClusterId || source.ClusterId == state.ClusterID {
 		return plan, nil
 	}
-	users := standby.PlanUserTail(state, index, source, request.SourceStateVersion)
-	if plan.shadowedNames = users.ShadowedNames; len(users.DeletedNames)+len(users.Users) > 0 {
-		plan.change, err = buildReplication(state, index, source, users, nil)
-	} else {
-		plan.change = buildConfirmation(index, source, request.SourceStateVersion, 0)
-	}
-	if plan.change != nil {
-		_, plan.change.HasLostSourceState = standby.FindCommonVersion(standby.FindCopiedMetadata(state, index, source.ClusterId), source, request.SourceStateVersion)
+	plan.users = planUsers(state, index, source, request)
+	if plan.change, err = buildUserChange(state, index, source, plan.users); plan.change == nil {
+		plan.change = buildConfirmation(state, index, source, request, plan.users)
 	}
 	return plan, err
 }
 
 // buildConfirmation returns the command that records how recent the metadata of index is, or nil if that is known. index
 // must already follow source.
-func buildConfirmation(index *protocol.Index, source *protocol.SourceMetadata, sourceStateVersion uint64, retentionClockNs int64) *protocol.MetadataReplication {
-	stored := index.StandbyMetadata
-	hasLaterUser := slices.ContainsFunc(source.Users, func(user *protocol.User) bool {
-		return min(user.ChangeVersion, sourceStateVersion) > stored.GetSourceStateVersion()
-	})
-	_, hasLostState := standby.FindCommonVersion(stored, source, sourceStateVersion)
-	if !hasLaterUser && !hasLostState && stored.GetHasAllUsers() && retentionClockNs <= stored.RetentionClockNs {
+func buildConfirmation(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata, request *Metadata, users standby.UserPlan) *protocol.MetadataReplication {
+	change := newReplication(index, source)
+	if !request.IsTail {
+		change.RetentionClockNs = min(request.RetentionClockNs, int64(state.RetentionClock))
+	}
+	if isCopyRecorded(index, source, request, users) && !hasLostSourceState(state, index, source, request) && change.RetentionClockNs <= index.StandbyMetadata.RetentionClockNs {
 		return nil
 	}
-	return &protocol.MetadataReplication{
-		IndexUuid: index.Uuid, SourceClusterId: source.ClusterId, ExpectedSettings: index.Settings, Settings: index.Settings, HasAllUsers: true, RetentionClockNs: retentionClockNs,
-	}
+	return change
 }
 
 func checkTailPending(index *protocol.Index) error {

@@ -16,9 +16,15 @@ import (
 
 	"syncset/internal/httpapi/standby"
 	"syncset/internal/timeutil"
+	"syncset/internal/tools/client"
 )
 
-const confirmationPollInterval = 20 * time.Millisecond
+const (
+	confirmationPollInterval = 20 * time.Millisecond
+	refusalRetryDelay        = 500 * time.Millisecond
+)
+
+var errMetadataRefused = errors.New("the request for metadata is refused")
 
 // metadataReplicator copies the index's settings, mappings and aliases, and the cluster's users.
 type metadataReplicator struct {
@@ -29,8 +35,8 @@ type metadataReplicator struct {
 	// confirmTime is the start of a recent read of the feed that has continued the standby's position.
 	confirmTime atomic.Pointer[time.Time]
 	// completeTime is the start of the last read of the source that the standby has followed.
-	completeTime  atomic.Pointer[time.Time]
-	aliasWarnings rate.Sometimes
+	completeTime                         atomic.Pointer[time.Time]
+	aliasWarnings, administratorWarnings rate.Sometimes
 	// shadowedNames are the users of the last warning, as JSON.
 	shadowedNames string
 }
@@ -39,11 +45,17 @@ func (m *metadataReplicator) confirmSource(requestTime time.Time) {
 	m.confirmTime.Store(&requestTime)
 }
 
+// followMetadata outlasts a refusal, such as by a gateway among the URLs or by a limit of the standby, because revocations must
+// keep arriving. The lag grows meanwhile. It gives up only if every URL of a site refuses its first read.
 func (m *metadataReplicator) followMetadata(ctx context.Context) error {
+	warnings, remainingReadCount := rate.Sometimes{Interval: 5 * time.Second}, len(m.source.client.GetEndpoints())+len(m.target.client.GetEndpoints())
 	for {
 		nextTime := time.Now().Add(pollInterval)
 		err := retryForever(ctx, func(timeout time.Duration) error { return m.copyMetadata(ctx, timeout) })
-		if err != nil {
+		if remainingReadCount--; errors.Is(err, errMetadataRefused) && (m.latest.Digest != "" || remainingReadCount > 0) {
+			warnings.Do(func() { slog.Warn("retrying to replicate the users and settings", "error", err) })
+			nextTime = time.Now().Add(refusalRetryDelay)
+		} else if err != nil {
 			return fmt.Errorf("replication of users and settings has stopped, and the target keeps its documents: %w", err)
 		}
 		if !timeutil.SleepFor(ctx, time.Until(nextTime)) {
@@ -83,14 +95,20 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 	if !isStored {
 		return err
 	}
+	logConflictingUsers(response)
+	if names := response.Get("shadowed_users"); names.Raw != m.shadowedNames {
+		m.shadowedNames = names.Raw
+		logShadowedUsers(response, "some users differ from the source's, because the standby's cluster has its own of the same names, or has received their revocation; "+
+			"unless that is intended, delete the own ones there, or set the revoked ones again at the source")
+	}
+	if err := checkRetainedAdministrator(response); err != nil { // The standby lacks a revocation, so its lag must grow.
+		m.administratorWarnings.Do(func() { slog.Warn("retrying to replicate a revocation", "error", err) })
+		return nil
+	}
 	m.completeTime.Store(&readTime)
 	if problem := response.Get("alias_error"); problem.Exists() {
 		m.aliasWarnings.Do(func() { slog.Warn("retrying to replicate the aliases", "error", problem.Str) })
 		return nil
-	}
-	if names := response.Get("shadowed_users"); names.Raw != m.shadowedNames {
-		m.shadowedNames = names.Raw
-		logShadowedUsers(names, "some users are not replicated, because the standby's cluster has different ones of the same names; delete them there unless that is intended")
 	}
 	m.targetDigest = target.Digest
 	return nil
@@ -100,16 +118,15 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 func (p *sitePair) storeMetadata(ctx context.Context, timeout time.Duration, source, target standby.Metadata) (response gjson.Result, isStored bool, err error) {
 	target.Digest, target.SourceStateVersion, target.Content = "", source.StateVersion, source.Content
 	body, _ := json.Marshal(target)
-	response, err = p.target.sendWithin(ctx, timeout, http.MethodPut, p.getMetadataPath(), body)
+	response, err = p.target.sendMetadataRequest(ctx, timeout, http.MethodPut, p.getMetadataPath(), body)
 	if response.Get("error.type").Str == standby.MetadataConflictErrorType {
 		return response, false, nil
 	}
 	return response, err == nil, err
 }
 
-// recoverUsers merges the source's unsent changes of users, settings, mappings and aliases into the promoted target. hasLostState means that the
-// source has returned to an older cluster state, so that some of them may be lost.
-func (p *sitePair) recoverUsers(ctx context.Context) (hasLostState bool, unmergedChanges []gjson.Result, err error) {
+// recoverUsers merges the source's unsent changes of users, settings, mappings and aliases into the promoted target, and returns its response.
+func (p *sitePair) recoverUsers(ctx context.Context) (response gjson.Result, err error) {
 	err = retryForever(ctx, func(timeout time.Duration) error {
 		target, err := p.target.fetchMetadata(ctx, timeout, p.getMetadataPath()+"?content=false", p.targetUUID)
 		if err != nil {
@@ -120,26 +137,30 @@ func (p *sitePair) recoverUsers(ctx context.Context) (hasLostState bool, unmerge
 			return err
 		}
 		target.IsTail = true
-		response, isStored, err := p.storeMetadata(ctx, timeout, source, target)
-		if !isStored {
+		var isStored bool
+		if response, isStored, err = p.storeMetadata(ctx, timeout, source, target); !isStored {
 			return cmp.Or(err, errors.New("--to: the users have changed during the request"))
 		}
-		logShadowedUsers(response.Get("shadowed_users"), "both sites have changed these users, which stay as they are at --to")
-		hasLostState, unmergedChanges = response.Get("has_lost_source_state").Bool(), response.Get("unmerged_changes").Array()
+		logConflictingUsers(response)
+		logShadowedUsers(response, "the sites have different users of these names, which stay as they are at --to")
 		return nil
 	})
-	return hasLostState, unmergedChanges, err
+	return response, err
 }
 
 func (p *sitePair) getMetadataPath() string { return p.getStandbyPath() + "/_metadata" }
 
-func logShadowedUsers(names gjson.Result, message string) {
-	if list := names.Array(); len(list) > 0 {
-		slog.Warn(message, "user_count", len(list), "first_names", fmt.Sprint(list[:min(len(list), 10)]))
+// sendMetadataRequest leaves a URL that refuses the request, because that may be a gateway.
+func (s site) sendMetadataRequest(ctx context.Context, timeout time.Duration, method, path string, body []byte) (gjson.Result, error) {
+	response, err := s.sendWithin(ctx, timeout, method, path, body)
+	if client.GetStatusCode(err) == http.StatusBadRequest {
+		s.client.LeaveEndpoint(s.client.GetEndpointIndex())
+		err = fmt.Errorf("%w: %w", errMetadataRefused, err)
 	}
+	return response, err
 }
 
-// waitForConfirmation keeps a source that has returned to a disk image from restoring its old users on the standby.
+// waitForConfirmation keeps a source that has returned to a disk image from restoring its old settings on the standby.
 func (m *metadataReplicator) waitForConfirmation(ctx context.Context) bool {
 	for readTime := time.Now(); timeutil.SleepFor(ctx, confirmationPollInterval); {
 		if confirmTime := m.confirmTime.Load(); confirmTime != nil && confirmTime.After(readTime) {
@@ -151,7 +172,7 @@ func (m *metadataReplicator) waitForConfirmation(ctx context.Context) bool {
 
 func (s site) fetchMetadata(ctx context.Context, timeout time.Duration, path, expectedUUID string) (metadata standby.Metadata, err error) {
 	var response gjson.Result
-	if response, err = s.sendWithin(ctx, timeout, http.MethodGet, path, nil); err == nil {
+	if response, err = s.sendMetadataRequest(ctx, timeout, http.MethodGet, path, nil); err == nil {
 		err = json.Unmarshal([]byte(response.Raw), &metadata)
 	}
 	if err == nil && metadata.IndexUUID != expectedUUID { // The shards' loops end the replicator with the remedy.

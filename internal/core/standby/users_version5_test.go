@@ -50,7 +50,7 @@ func TestPlanUserTailKeepsTheNewSitesChanges(t *testing.T) {
 		if source.Leaderships = copied.SourceLeaderships; test.isForked {
 			source.Leaderships = append(source.Leaderships, &protocol.Leadership{Id: 2, FirstVersion: 6})
 		}
-		plan := PlanUserTail(state, &protocol.Index{StandbyMetadata: copied}, source, 2*copiedVersion)
+		plan := planVersion5Tail(state, &protocol.Index{StandbyMetadata: copied}, source, 2*copiedVersion)
 		if test.own == copiedLater && len(plan.Users) > 0 && !proto.Equal(plan.Users[0], copyWithOwner(copiedLater, "")) {
 			t.Errorf("%s: the plan stores %v, expected the copied user without an owner", name, plan.Users[0])
 		}

@@ -1,0 +1,29 @@
+package mutation
+
+import (
+	"regexp"
+	"testing"
+)
+
+const (
+	userMergeSource       = "usermerge/merge.go"
+	userRevocationsSource = "userstamp/revocations.go"
+	userPlanSource        = "standby/user_plan.go"
+)
+
+// userMutations are detected by the model test of package usermerge.
+var userMutations = map[string]patch{
+	"keep no tombstone":                  {"cluster/users.go", "if len(tombstone.Revocations) > 0 {", "if false {"},
+	"ignore the source's tombstones":     {userPlanSource, "slices.Concat(r.Source.Users, r.Source.UserTombstones)", "r.Source.Users"},
+	"remove the last administrator":      {userPlanSource, "countAdministrators(state) == len(removals)", "false"},
+	"forget the own revocations":         {userMergeSource, "userstamp.Revocations(own.GetRevocations())", "userstamp.Revocations(nil)"},
+	"unite the grants in a conflict":     {userMergeSource, "common := intersectGrants(a.grants, b.grants)", "common := slices.Concat(a.grants, b.grants)"},
+	"accept a value below the listed":    {userRevocationsSource, "value.GetChangeNumber() < revoked.GetMinChangeNumber() || ", ""},
+	"restore a revoked user unasked":     {"usermerge/restore.go", "if isRequested && ", "if "},
+	"replace an unrelated own user":      {userMergeSource, " && userstamp.HaveSameAccess(own, offered)", ""},
+	"skip the changes made at version 5": {"standby/users_version5.go", "if !r.hasStamps(state) || copied.GetHasUserStamps() {", "if copied.GetHasUserStamps() || true {"},
+}
+
+func TestUserMutationsAreDetected(t *testing.T) {
+	requireModelViolations(t, userMutations, "usermerge", regexp.MustCompile(`users violated.*`))
+}
