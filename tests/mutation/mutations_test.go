@@ -151,7 +151,7 @@ var mutations = []mutation{
 		{membershipSource, "max(p.committed, p.noopSeqNo)", "p.committed"},
 	}},
 	{name: "let a promotion shrink in_sync to one", patches: []patch{
-		{"cluster/membership.go", "len(retained) < int(shard.MinInSyncCopies)", "len(retained) < 1"},
+		{"cluster/two_racks.go", "len(retained) < int(shard.MinInSyncCopies)", "len(retained) < 1"},
 	}},
 	// The promotion entry records the survivor's position, so its whole log counts as committed.
 	{name: "commit the tail of a lone survivor by its recorded position", patches: []patch{
@@ -266,7 +266,7 @@ var mutations = []mutation{
 		{primarySource, "p.manager.effects.GenerateTermID()", "protocol.TermID{1}"},
 	}},
 	{name: "catch up by positions alone", seedStep: forkSeedStep, patches: []patch{
-		{lineageSource, "f.localCheckpoint < p.noopSeqNo &&", "false &&"},
+		{lineageSource, "f.localCheckpoint < p.noopSeqNo {", "false && f.localCheckpoint < p.noopSeqNo {"},
 	}},
 	{name: "skip a logged no-op without comparing its id", seedStep: forkSeedStep, patches: []patch{
 		{lineageSource, "entry.Operation == protocol.OperationNoop &&", "false &&"},
