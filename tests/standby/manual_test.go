@@ -117,6 +117,9 @@ func TestManualRunsAsWritten(t *testing.T) {
 	east.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/tail", "{}")
 	east.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/state?version=20&version_type=external", `{"site":"east"}`)
 	runNextScript("is promoted, and takes writes. Its lag was")
+	west.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/west", `{"type":"fs","settings":{"location":"west"}}`)
+	west.RequireStatus(http.StatusCreated, http.MethodPost, "/_plugins/_sm/policies/nightly",
+		`{"creation":{"schedule":{"cron":{"expression":"0 2 * * *","timezone":"UTC"}}},"snapshot_config":{"repository":"west"}}`)
 	west.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/state?version=10&version_type=external", `{"site":"west"}`)
 	runNextScript("1 applied, 0 already present, 1 conflicts")
 	waitForValue(t, west, "/scans/_doc/state", "_source.site", "west")
