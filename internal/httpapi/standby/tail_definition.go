@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
@@ -111,6 +112,9 @@ func (m *definitionMerge) mergePart(name string) error {
 	}
 	definition := catalog.Definition{Settings: catalog.FormatIndexSettings(m.next.Settings), Mappings: m.next.Settings.Mappings}
 	if name == mappingsPartName {
+		if !hasAllFields(gjson.ParseBytes(m.source.Mappings), gjson.ParseBytes(definition.Mappings)) {
+			return errors.New("the old site lacks a field of this one, so it has returned to an older cluster state")
+		}
 		definition.Mappings = m.source.Mappings
 	} else if delete(definition.Settings, name); m.source.Settings[name] != "" {
 		definition.Settings[name] = m.source.Settings[name]
@@ -124,6 +128,19 @@ func (m *definitionMerge) mergePart(name string) error {
 	}
 	m.next.Settings = settings
 	return nil
+}
+
+// hasAllFields reports whether mappings has every field of earlier. No update removes one.
+func hasAllFields(mappings, earlier gjson.Result) bool {
+	for _, member := range []string{"properties", "fields"} {
+		fields := mappings.Get(member).Map()
+		for name, field := range earlier.Get(member).ForEach {
+			if !fields[name.Str].Exists() || !hasAllFields(fields[name.Str], field) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // addAlias takes only a new name. Moving or removing an alias would redirect the clients that this site serves.

@@ -41,3 +41,16 @@ func TestTailMergesOnlyARetentionThatIsLongerAndUndisputed(t *testing.T) {
 		}
 	}
 }
+
+func TestTailKeepsTheFieldsThatTheOldSiteHasLost(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{ClusterVersion: cluster.LatestVersion})
+	definition := catalog.Definition{Settings: catalog.Settings{}, Mappings: []byte(`{"properties":{"parcel":{"properties":{"depot":{"type":"keyword"}}}}}`)}
+	settings, err := definition.Resolve(state)
+	testutil.RequireNoError(t, err)
+	index := &protocol.Index{Name: "scans", Settings: settings}
+	index.StandbyPromotion = newPendingTail(state, index)
+	source := &protocol.SourceMetadata{Settings: catalog.FormatReplicatedSettings(settings), Mappings: []byte(`{"properties":{"parcel":{"properties":{}}}}`)}
+	if request, unmergedChanges := planDefinitionMerge(state, index, source); request != nil || len(unmergedChanges) != 1 {
+		t.Errorf("request=%v and unmergedChanges=%q, expected only a report of the mappings", request, unmergedChanges)
+	}
+}
