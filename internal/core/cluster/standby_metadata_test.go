@@ -37,6 +37,33 @@ func TestMetadataIsAppliedInTheOrderOfItsReadsAndNotAfterAPromotion(t *testing.T
 	requireReplication("fenced", state.Version, protocol.AdminError_ADMIN_ERROR_CONFLICT)
 }
 
+func TestSettingsOfDifferentStandbysAreReplicatedConcurrently(t *testing.T) {
+	settings := &protocol.IndexSettings{ShardCount: 1, RoutingShardCount: 1, MinInSyncCopies: 1, OtherSettings: map[string]string{SettingStandby: "true"}}
+	delta := &protocol.StateDelta{Version: 1}
+	for _, name := range []string{"first", "second", "third"} {
+		delta.Indices = append(delta.Indices, &protocol.Index{Name: name, Uuid: name, Settings: settings, StandbyMetadata: &protocol.StandbyMetadata{HasUserStamps: true}})
+	}
+	state := BuildState(delta)
+	state.ClusterID, state.ClusterVersion = "west", LatestVersion
+	for _, step := range []struct {
+		indexUUID   string
+		aliasChange *protocol.AliasChange
+		expected    protocol.AdminError
+	}{
+		{"first", nil, protocol.AdminError_ADMIN_ERROR_NONE},
+		{"second", nil, protocol.AdminError_ADMIN_ERROR_NONE},
+		{"second", nil, protocol.AdminError_ADMIN_ERROR_CONFLICT},
+		{"third", &protocol.AliasChange{BaseStateVersion: 1}, protocol.AdminError_ADMIN_ERROR_CONFLICT},
+	} {
+		change := &protocol.MetadataReplication{IndexUuid: step.indexUUID, ReadStateVersion: 1, ExpectedSettings: settings, Settings: settings, AliasChange: step.aliasChange}
+		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReplicateMetadata{ReplicateMetadata: change}}
+		next, _, results := Apply(state, &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_Admin{Admin: request}}}})
+		if state = next; results[0].Error != step.expected {
+			t.Errorf("%+v has the result %s", step, results[0].Error)
+		}
+	}
+}
+
 func TestStandbyExpiresOnlyThroughItsConfirmedClock(t *testing.T) {
 	const retention = 10 * time.Second
 	settings := &protocol.IndexSettings{ShardCount: 1, RoutingShardCount: 1, MinInSyncCopies: 1, RetentionNs: int64(retention)}
