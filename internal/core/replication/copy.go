@@ -30,6 +30,7 @@ type shardCopy struct {
 	committed uint64
 	applied   protocol.Position
 	history   requestHistory
+	frames    frameReferences
 
 	quarantine quarantineState
 	// finalCheckpoint is that of the last term in which this copy was the primary, or zero if it is not known.

@@ -35,6 +35,7 @@ func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 	}
 	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, m.GetNextBarrierID(), m.now
 	p.unconfirmed, p.needsRound = append(p.unconfirmed, waiting), true
+	p.recordFrameReference()
 	p.markDirty()
 }
 

@@ -99,6 +99,7 @@ func (c *shardCopy) mergeEntries(position protocol.Position, previousTerm protoc
 		if previous < c.log.getLast().SeqNo && !c.truncateSavedSuffix(previous, entries[0].Term) {
 			return nil, protocol.AppendNotReady
 		}
+		c.recordReferringEntries(entries[0].SeqNo)
 		c.log.appendEntries(entries)
 		c.logEntriesAfter(previous)
 	}

@@ -24,6 +24,9 @@ type StripeManager struct {
 	timedCopies    []*shardCopy
 	unsyncedWrites []unsyncedWrite
 	feedSweep      feedSweep
+	// referringCopies keep messages that refer to their frames. detachTime is that of the last pass over them.
+	referringCopies []*shardCopy
+	detachTime      time.Duration
 
 	// isDue is set while CopyManager.dueStripes lists the stripe.
 	isDue bool
@@ -97,6 +100,9 @@ func (m *StripeManager) FlushCopies() {
 			c.isTimed = true
 			m.timedCopies = append(m.timedCopies, c)
 		}
+	}
+	if m.isDetachDue() {
+		m.detachWaitingMessages()
 	}
 	m.dirtyCopies, m.isFlushing = dropAll(m.dirtyCopies), false
 }

@@ -28,6 +28,8 @@ type writeBatch struct {
 	// commitSeqNo must be applied before results are released.
 	commitSeqNo uint64
 	queueTime   time.Duration
+	// isDetached is set once the batch no longer refers to a frame.
+	isDetached bool
 }
 
 func (b *writeBatch) getRequestID() protocol.RequestID {
@@ -105,6 +107,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	}
 	p.pendingSize += batch.size
 	p.queuedWrites = append(p.queuedWrites, batch)
+	p.recordFrameReference()
 	p.markDirty()
 }
 
