@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,10 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 			if pendingShards, omittedUUIDs = omitDeletedIndices(j.Node.GetState(), snapshot, pendingShards); len(pendingShards) > 0 {
 				return nil
 			}
-			if err := j.checkFormatVersion(ctx, snapshot); err != nil {
+			// The uploading nodes can have a later state, so the checks wait for the current one.
+			if _, err := j.Node.ReadRetentionClock(ctx); err != nil {
+				return err
+			} else if err := cmp.Or(j.checkFormatVersion(snapshot), j.checkExpiries(ctx, r, snapshot, omittedUUIDs)); err != nil {
 				return err
 			}
 			return r.CompleteSnapshot(ctx, snapshot, omittedUUIDs...)
@@ -116,16 +120,8 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 }
 
 // checkFormatVersion fails an uploaded snapshot whose shards may have formats that its start record does not announce.
-func (j snapshotJob) checkFormatVersion(ctx context.Context, snapshot *service.Backup) error {
-	requiredVersion := repository.GetRequiredClusterVersion(snapshot)
-	if requiredVersion == cluster.LatestVersion {
-		return nil
-	}
-	// The uploading nodes can have a later state, so this waits for the current one.
-	if _, err := j.Node.ReadRetentionClock(ctx); err != nil {
-		return err
-	}
-	if j.Node.GetState().HasVersion(requiredVersion + 1) {
+func (j snapshotJob) checkFormatVersion(snapshot *service.Backup) error {
+	if requiredVersion := repository.GetRequiredClusterVersion(snapshot); j.Node.GetState().HasVersion(requiredVersion + 1) {
 		return fmt.Errorf("the snapshot began at cluster version %d, and `syncset finalize-upgrade` ran before its end; take it again", requiredVersion)
 	}
 	return nil

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -17,6 +18,10 @@ import (
 
 // failedRestoreDelay follows a reported failure. The restore then continues if its cause has been removed.
 const failedRestoreDelay = time.Minute
+
+// errSnapshotDeleted ends a restore from a repository that another cluster writes, and in which a restore leaves no trace.
+var errSnapshotDeleted = errors.New("the cluster that writes to the repository has deleted the snapshot during the restore; " +
+	"restore one that no policy deletes, or stop that cluster's policy first")
 
 // restoreJob loads one copy from a repository.
 type restoreJob struct {
@@ -102,7 +107,13 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 func (j restoreJob) attemptRestore(ctx context.Context, r *repository.Repository) error {
 	j.withdrawAccessFailure(ctx, r)
 	j.status.hasReadManifest, j.status.lacksSpace, r.Settings = false, false, getCurrentSettings(j.Node.GetState(), j.restore.Repository)
-	return j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
+	err := j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
+	if errors.Is(err, repository.ErrCorrupt) {
+		if exists, listError := r.HasSnapshot(ctx, j.restore.SnapshotId); listError == nil && !exists {
+			return errSnapshotDeleted
+		}
+	}
+	return err
 }
 
 // lostHistoryNumber matches no cursor. It is for a snapshot that is newer than the disks from which the cluster has continued,

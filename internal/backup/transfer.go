@@ -105,7 +105,7 @@ func (s *Service) retryWithRepository(ctx context.Context, definition *protocol.
 		isFinal := time.Since(outageStart) > outageTimeout
 		if !errors.Is(err, repository.ErrUnavailable) {
 			failureCount++
-			isFinal = failureCount == maxAttemptCount || errors.Is(err, repository.ErrCorrupt)
+			isFinal = failureCount == maxAttemptCount || errors.Is(err, repository.ErrCorrupt) || errors.Is(err, errSnapshotDeleted)
 		}
 		if isFinal || !timeutil.SleepFor(ctx, delay) {
 			return err

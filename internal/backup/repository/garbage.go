@@ -235,10 +235,15 @@ func (c *cleanup) findUnusedParts(ctx context.Context, shardName string) (map[st
 		case err != nil:
 			return nil, err
 		}
-		// A restore needs the replacement of a bad file, even after the deletion of the snapshot that has uploaded it.
+		// A restore needs a replacement of a bad file, even after the deletion of the snapshot that has uploaded it. All of them
+		// stay, because a running restore, or the late deletions of an earlier cleanup, may have chosen any.
 		files := slices.Collect(manifest.iterateFiles())
-		manifest.replaceBadFiles(objects)
-		for _, file := range slices.AppendSeq(files, manifest.iterateFiles()) {
+		for hash, file := range manifest.Tables {
+			if !file.isReusable(objects) {
+				files = append(files, objects.listTableFiles(hash, file.Size)...)
+			}
+		}
+		for _, file := range files {
 			delete(sizes, file.Name+badSuffix)
 			for name := range file.iterateParts {
 				delete(sizes, name)

@@ -89,6 +89,25 @@ func TestCleanupKeepsTheReplacementOfABadFile(t *testing.T) {
 	f.requireNoData()
 }
 
+// Two cleanups that each kept one replacement could delete both.
+func TestCleanupKeepsEveryReplacementOfABadFile(t *testing.T) {
+	f := newFixture(t)
+	firstID, _ := f.takeSnapshot("first", "table")
+	bad := f.findFile(firstID, "table")
+	f.editPart(bad, func(content []byte) []byte { return content[1:] })
+	var replacements []File
+	for _, name := range []string{"second", "third"} {
+		id, _ := f.takeSnapshot(name, "table")
+		replacements = append(replacements, f.findFile(id, "table"))
+		f.deleteAndCleanUp(id)
+	}
+	objects, err := f.listDirectory(t.Context(), testShard.getDirectory(), "")
+	testutil.RequireNoError(t, err)
+	if replacements[0] == replacements[1] || !replacements[0].isReusable(objects) || !replacements[1].isReusable(objects) {
+		t.Errorf("objects=%v, expected both of the replacements %v", objects, replacements)
+	}
+}
+
 func TestCorruptManifestKeepsOnlyItsShardFromACleanup(t *testing.T) {
 	f, bucket, _ := newBucketFixture(t)
 	deletedID, keptID := f.takeWideSnapshot("deleted", 2, "old"), f.takeWideSnapshot("kept", 2, "new")

@@ -98,19 +98,28 @@ func (f File) isReusable(objects objectList) bool {
 	return !isBad
 }
 
-// findTableFile returns a reusable file of the table with this hash and size. It misses the files of release 0.2.0,
-// whose names lack the hash.
+// findTableFile returns any of listTableFiles.
 func (l objectList) findTableFile(hash string, size int64) (File, bool) {
+	if files := l.listTableFiles(hash, size); len(files) > 0 {
+		return files[0], true
+	}
+	return File{}, false
+}
+
+// listTableFiles returns the reusable files of the table with this hash and size. It misses the files of release 0.2.0,
+// whose names lack the hash.
+func (l objectList) listTableFiles(hash string, size int64) (files []File) {
 	for partName := range l {
 		if name, isFirst := strings.CutSuffix(partName, ".0"); isFirst && strings.Contains(name, "."+hash+".") {
 			for _, file := range []File{{Name: name, Size: size}, {Name: name, Size: size, PartSize: LargePartSize}} {
 				if file.isReusable(l) {
-					return file, true
+					files = append(files, file)
+					break
 				}
 			}
 		}
 	}
-	return File{}, false
+	return files
 }
 
 func (m *ShardManifest) checkParts(shard Shard, objects objectList) error {

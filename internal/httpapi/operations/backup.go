@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 )
 
 // describeBackups returns the running snapshots, cleanups and restores, and those that have failed or are overdue.
@@ -32,7 +33,7 @@ func describeBackups(state *cluster.State) (activities []string, problems []Prob
 		if failure := index.Restore.Failure; failure != "" {
 			problems = append(problems, Problem{
 				fmt.Sprintf("The restore of index %s has failed on %s.", name, failure),
-				"It is retried every minute. Remove the cause, or delete the index and restore another snapshot.",
+				"It is retried every minute. " + catalog.DescribeRestoreRemedy(state, index),
 			})
 		}
 	}
