@@ -47,20 +47,22 @@ func newImportCommand() *cobra.Command {
 				}
 				defer input.Close()
 			}
+			runImport := transfer.Import
 			if info, err := input.Stat(); err == nil && info.Mode().IsRegular() {
 				options.InputSize = info.Size()
+			} else if term.IsTerminal(int(input.Fd())) {
+				signal.Reset(os.Interrupt, syscall.SIGTERM) // Cancellation cannot interrupt a read.
 			} else {
-				// Cancellation cannot interrupt a read from a pipe or terminal, and exiting at any point is safe.
-				signal.Reset(os.Interrupt, syscall.SIGTERM)
+				runImport = importFromPipe
 			}
 			options.Progress = getProgressTerminal()
 			rejections := rejectionPrinter{output: command.ErrOrStderr()}
 			options.OnRejected = rejections.printRejection
-			result, err := transfer.Import(command.Context(), options, input)
-			rejections.printRepetitions()
+			result, err := runImport(command.Context(), options, input)
 			if err != nil && result == (transfer.ImportResult{}) {
 				return err
 			}
+			rejections.printRepetitions()
 			if printsJSON {
 				err = cmp.Or(err, json.NewEncoder(command.OutOrStdout()).Encode(result))
 			} else {

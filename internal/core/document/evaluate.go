@@ -32,6 +32,10 @@ func Evaluate(write *protocol.Write, current *protocol.Document, merges MergeCac
 		result.Outcome = protocol.OutcomeConflict
 		return result, entry, false
 	}
+	if write.IsSeqNoLimitReached(current) {
+		result.Outcome = protocol.OutcomeSuperseded
+		return result, entry, false
+	}
 
 	source, hasRouting := write.Source, write.Flags&protocol.FlagHasRouting != 0
 	switch {

@@ -78,7 +78,7 @@ func (d Decision) EvaluateWrite(write *protocol.Write, current *protocol.Documen
 	switch d {
 	case Apply, raiseTombstone:
 		forced := *write
-		forced.Condition = protocol.ConditionForce
+		forced.Condition, forced.IfPosition = protocol.ConditionForce, protocol.Position{}
 		if result, entry, hasEntry = document.Evaluate(&forced, current, nil); d == Apply {
 			entry.Origin = write.Origin
 		}

@@ -24,6 +24,7 @@ const minCopyChargedSize = 1 << 20
 // writeOptions are the options that a query string and a _bulk action line have in common.
 type writeOptions struct {
 	version, ifSeqNo, ifPrimaryTerm optionalNumber
+	seqNoLimit                      optionalNumber
 	merge                           mergeOptions
 	versionType                     string
 	isCreate                        bool
@@ -52,6 +53,8 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 		err = o.ifSeqNo.parseText(name, value)
 	case "if_primary_term":
 		err = o.ifPrimaryTerm.parseText(name, value)
+	case SeqNoLimitParameter:
+		err = o.seqNoLimit.parseText(name, value)
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":
@@ -102,7 +105,7 @@ func prepareWrite(call *rest.Call, item *item, options *writeOptions, body []byt
 			return err
 		}
 	}
-	if err := cmp.Or(item.validateKey(), setCondition(write, options, item.isBulkItem())); err != nil {
+	if err := cmp.Or(item.validateKey(), setCondition(write, options, item.isBulkItem()), applySeqNoLimit(write, options.seqNoLimit)); err != nil {
 		return err
 	}
 	storesBody := write.Action == protocol.ActionIndex || write.Action == protocol.ActionCreate

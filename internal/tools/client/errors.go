@@ -20,8 +20,8 @@ type StatusError struct {
 	Reason string
 	// RootCause has the type and reason of the first root_cause, if that reason is another one.
 	RootCause string
-	// Index is the index that the error names, or empty.
-	Index string
+	// Index and SeqNo are the index and the stored record's _seq_no that the error names, or empty.
+	Index, SeqNo string
 }
 
 func (e *StatusError) Error() string {
@@ -42,7 +42,7 @@ func (r *Response) CheckStatus() error {
 	}
 	const maxReasonSize = 500
 	details := gjson.GetBytes(r.Body, "error")
-	statusError := &StatusError{StatusCode: r.StatusCode, Type: details.Get("type").Str, Reason: details.Get("reason").Str, Index: details.Get("index").Str}
+	statusError := &StatusError{StatusCode: r.StatusCode, Type: details.Get("type").Str, Reason: details.Get("reason").Str, Index: details.Get("index").Str, SeqNo: details.Get("seq_no").Str}
 	if cause := details.Get("root_cause.0"); cause.Exists() && cause.Get("reason").Str != statusError.Reason {
 		statusError.RootCause = fmt.Sprintf("%.100s: %.*q", cause.Get("type").Str, maxReasonSize, cause.Get("reason").Str)
 	}

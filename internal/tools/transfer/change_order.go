@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -11,7 +12,11 @@ import (
 // version_type=force or an expiry. The import would count them as superseded, although they are the later writes.
 type changeOrder map[xxh3.Uint128]changeMark
 
-// changeMark describes a key's line with the highest version.
+// errChangeOvertaken is for a line that either repeats an earlier change, or follows a restore, which uses seq_nos again.
+// Only a repetition is followed by a line that has the key's highest version once more.
+var errChangeOvertaken = errors.New("an earlier line has a higher _version and _seq_no")
+
+// changeMark describes a key's last line with the highest version.
 type changeMark struct {
 	version, seqNo uint64
 	lineNumber     int
@@ -23,7 +28,9 @@ func (o changeOrder) checkLine(r *record) error {
 	switch mark := o[key]; {
 	case r.version < mark.version && r.seqNo > mark.seqNo:
 		return fmt.Errorf("id %q was changed after line %d, but has a lower _version; to apply all changes in their order, import with --replace-existing", r.id, mark.lineNumber)
-	case r.version > max(mark.version, 1):
+	case r.version < mark.version:
+		return errChangeOvertaken
+	case r.version > 1:
 		o[key] = changeMark{r.version, r.seqNo, r.lineNumber}
 	}
 	return nil
@@ -47,11 +54,11 @@ func (m *importer) deferChange(r *record) {
 // classifyUnappliedChanges requires that the workers have ended.
 func (m *importer) classifyUnappliedChanges() {
 	for _, change := range m.unappliedChanges {
-		if m.changeOrder[change.key].version > change.version {
+		if mark := m.changeOrder[change.key]; mark.version > change.version && mark.lineNumber > change.lineNumber {
 			m.result.Superseded++
 			continue
 		}
 		m.rejectLine(change.lineNumber, fmt.Errorf("id %q has a higher _version or was deleted, but the input has no later change of it, and versions start again "+
-			"after an expiry or a deletion; if this line is the latest change, import it with --replace-existing", change.id))
+			"after an expiry, a deletion or a restore; if this line is the latest change, import it with --replace-existing", change.id))
 	}
 }

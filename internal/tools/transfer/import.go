@@ -10,18 +10,12 @@ import (
 	"sync/atomic"
 
 	"github.com/schollz/progressbar/v3"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"syncset/internal/core/protocol"
 )
 
-// A batch ends at either limit. Each worker has one batch in flight and one being filled.
-const (
-	maxBatchSize        = 1 << 20
-	maxBatchRecordCount = 1000
-	maxConcurrency      = 256
-)
+const maxConcurrency = 256
 
 const eraseLineSequence = "\r\x1b[K"
 
@@ -72,6 +66,8 @@ type importer struct {
 	purgeChecks map[protocol.Origin]record
 	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
 	lacksWriteRole atomic.Bool
+	// lacksSeqNoLimit is set once isSeqNoLimitUnknown has held.
+	lacksSeqNoLimit atomic.Bool
 	// restoredTerms maps the name of an index to the result of fetchRestoredTerm, which few imports need.
 	restoredTerms sync.Map
 }
@@ -120,27 +116,18 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 	return m.result, m.sendPurgeChecks(ctx)
 }
 
-// dispatchLines assigns each id to one queue, so that lines with the same id are sent in order.
+// dispatchLines passes each line that is to be sent to one of queues.
 func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []chan []record) error {
 	lines, err := newLineReader(input)
 	if err != nil {
 		return fmt.Errorf("read input: %w", err)
 	}
-	batches, batchSizes := make([][]record, len(queues)), make([]int, len(queues))
-	sendBatch := func(queueIndex int) {
-		select {
-		case queues[queueIndex] <- batches[queueIndex]:
-		case <-ctx.Done():
-		}
-		batches[queueIndex], batchSizes[queueIndex] = nil, 0
-	}
+	batches := newBatchDispatcher(ctx, queues)
+	defer batches.sendBatches()
 	var previous record
 	for isFirstLine := true; ctx.Err() == nil; isFirstLine = false {
 		line, err := lines.readLine()
 		if err != nil && !errors.Is(err, errLineTooLong) {
-			for queueIndex := range queues {
-				sendBatch(queueIndex)
-			}
 			if errors.Is(err, io.EOF) {
 				break
 			}
@@ -158,20 +145,23 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		if errors.Is(err, errBulkFormat) { // The following lines would lose their ids and routing values.
 			return fmt.Errorf("line %d: %w", lines.lineNumber, err)
 		}
+		if err == nil && parsed.kind == kindChange && m.options.KeepsExisting {
+			return fmt.Errorf("line %d is from `syncset changes`, of which --keep-existing would store each key's oldest change; "+
+				"import the file into an empty index without that flag, and then import that index's export with it", lines.lineNumber)
+		}
 		if parsed.lineNumber = lines.lineNumber; err == nil {
 			err = m.prepareRecord(&parsed, &previous)
 		}
-		if err != nil {
+		if errors.Is(err, errChangeOvertaken) {
+			m.deferChange(&parsed)
+			continue
+		} else if err != nil {
 			m.rejectLine(parsed.lineNumber, err)
 			continue
 		}
 		m.addPurgeCheck(parsed)
 		previous = parsed
-		queueIndex := int(xxh3.HashString(parsed.id) % uint64(len(queues)))
-		batches[queueIndex] = append(batches[queueIndex], parsed)
-		if batchSizes[queueIndex] += len(line); batchSizes[queueIndex] >= maxBatchSize || len(batches[queueIndex]) == maxBatchRecordCount {
-			sendBatch(queueIndex)
-		}
+		batches.addRecord(parsed, len(line))
 	}
 	return context.Cause(ctx)
 }

@@ -305,3 +305,20 @@ func TestPurgeCheckDoesNotDependOnItsLine(t *testing.T) {
 		t.Errorf("result is %+v and error is %v, expected a rejected line and the purged deletions", result, err)
 	}
 }
+
+func TestChangeAfterARestoreIsNeverSupersededSilently(t *testing.T) {
+	for _, version := range []int{2, 1_800_000_000} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		input := formatChange("a", 22, version+1, `{"mistake":true}`) + formatChange("a", 1, version, `{"voided":true}`)
+		assertImportResult(t, server.URL, input, ImportResult{Imported: 1, Rejected: 1})
+	}
+}
+
+func TestKeepExistingRefusesChanges(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	options := ImportOptions{Options: buildOptions(server.URL), Concurrency: 1, KeepsExisting: true}
+	result, err := Import(t.Context(), options, strings.NewReader(formatChange("a", 0, 1, "{}")+formatChange("a", 1, 2, "")))
+	if err == nil || !strings.Contains(err.Error(), "oldest change") || result != (ImportResult{}) {
+		t.Errorf("result is %+v and error is %v, expected only a refusal", result, err)
+	}
+}

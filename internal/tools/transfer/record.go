@@ -49,6 +49,9 @@ type record struct {
 	// isMerge is set if package recordmerge decides the line on the primary. isSuperseded is its answer that the shard
 	// has or had this record, or a later one.
 	isMerge, isSuperseded bool
+	// seqNoLimit is above the _seq_no of the record that a forced write may replace. It was raised seqNoLimitCount times.
+	seqNoLimit      uint64
+	seqNoLimitCount int
 	// targetIndex is the index that has answered the line with a conflict. It differs from --index if that is an alias.
 	targetIndex string
 }

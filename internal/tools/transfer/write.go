@@ -52,6 +52,20 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 			batch[i].convertToCreation()
 		}
 	}
+	rounds := [][]record{batch}
+	if m.options.KeepsExisting || m.options.ReplacesExisting {
+		rounds = splitRepeatedKeys(batch)
+	}
+	for _, round := range rounds {
+		if err := m.writeRound(ctx, round); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRound sends each record in a _bulk request if it fits, and classifies the conflicts.
+func (m *importer) writeRound(ctx context.Context, batch []record) error {
 	for len(batch) > 0 {
 		recordCount, send := slices.IndexFunc(batch, func(r record) bool { return !r.fitsInBulk() }), m.sendBulk
 		if recordCount < 0 {
@@ -79,6 +93,10 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 		var results []error
 		err := m.requestSize.sendPrefix(pending[:eligibleCount], func(records []record) (err error) {
 			results, err = send(ctx, records)
+			if isSeqNoLimitUnknown(err) || len(results) == 1 && isSeqNoLimitUnknown(results[0]) {
+				m.lacksSeqNoLimit.Store(true)
+				results, err = send(ctx, records)
+			}
 			return err
 		})
 		if err != nil {
@@ -91,6 +109,8 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				m.incrementCounter(&m.result.Imported)
 			case isTransient(result):
 				unfinished, err = append(unfinished, pending[i]), result
+			case m.raiseSeqNoLimit(&pending[i], result):
+				unfinished = append(unfinished, pending[i])
 			case client.GetStatusCode(result) == http.StatusConflict && m.options.KeepsExisting && !pending[i].isMerge:
 				m.incrementCounter(&m.result.Kept)
 			case client.GetStatusCode(result) == http.StatusConflict:
@@ -157,9 +177,9 @@ func (m *importer) selectOperation(r *record) (action string, parameters [][2]st
 	case r.isMerge:
 		versionType, parameters = "merge", m.listMergeParameters(r)
 	case m.options.KeepsExisting:
-		action, versionType = "create", "force"
+		action, versionType, parameters = "create", "force", m.listForceParameters(r)
 	case m.options.ReplacesExisting:
-		versionType = "force"
+		versionType, parameters = "force", m.listForceParameters(r)
 	}
 	if r.isDeletion {
 		action = "delete"
@@ -232,5 +252,5 @@ func (m *importer) fetchItems(ctx context.Context, endpoint string, body []byte,
 }
 
 func newItemError(statusCode int, failure gjson.Result) error {
-	return &client.StatusError{StatusCode: statusCode, Type: failure.Get("type").Str, Reason: failure.Get("reason").Str, Index: failure.Get("index").Str}
+	return &client.StatusError{StatusCode: statusCode, Type: failure.Get("type").Str, Reason: failure.Get("reason").Str, Index: failure.Get("index").Str, SeqNo: failure.Get("seq_no").Str}
 }

@@ -1,0 +1,62 @@
+package transfer
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/documents"
+	"syncset/internal/tools/client"
+)
+
+// A forced write is not idempotent: an attempt with an unknown outcome can arrive after its retry, after later lines and
+// after a client's write. So each attempt replaces only the record that the previous answer has named, and the first one none.
+
+// maxSeqNoLimitCount bounds the attempts at a key that clients rewrite between any two. The next attempt is unconditional.
+const maxSeqNoLimitCount = 8
+
+func (m *importer) isForced(r *record) bool {
+	return !r.isMerge && (m.options.KeepsExisting || m.options.ReplacesExisting)
+}
+
+// listForceParameters returns the parameters of a forced write, other than its version and version_type.
+func (m *importer) listForceParameters(r *record) [][2]string {
+	if m.lacksSeqNoLimit.Load() || r.seqNoLimitCount >= maxSeqNoLimitCount {
+		return nil
+	}
+	return [][2]string{{documents.SeqNoLimitParameter, strconv.FormatUint(r.seqNoLimit, 10)}}
+}
+
+// raiseSeqNoLimit reports whether result names a record at or above the limit of r, which the next attempt then replaces.
+func (m *importer) raiseSeqNoLimit(r *record, result error) bool {
+	statusError, hasStatus := errors.AsType[*client.StatusError](result)
+	if !hasStatus || !m.isForced(r) || statusError.Type != documents.SupersededErrorType {
+		return false
+	}
+	if seqNo, err := strconv.ParseUint(statusError.SeqNo, 10, 63); err == nil {
+		r.seqNoLimit = seqNo + 1
+	}
+	r.seqNoLimitCount++
+	return true
+}
+
+// isSeqNoLimitUnknown reports whether err is the refusal of a whole request by a process of release 0.5.0.
+func isSeqNoLimitUnknown(err error) bool {
+	return client.GetStatusCode(err) == http.StatusBadRequest && strings.Contains(err.Error(), "["+documents.SeqNoLimitParameter+"]")
+}
+
+// splitRepeatedKeys puts the Nth line of each key into round N, so that no line overtakes an earlier one that is sent again.
+func splitRepeatedKeys(batch []record) (rounds [][]record) {
+	lineCounts := map[protocol.Key]int{}
+	for _, r := range batch {
+		key := r.getKey()
+		if lineCounts[key] == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[lineCounts[key]] = append(rounds[lineCounts[key]], r)
+		lineCounts[key]++
+	}
+	return rounds
+}
