@@ -5,7 +5,7 @@ The [manual](../README.md#documentation) describes the product today.
 
 ## Bugs
 
-Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an index by family of causes](bugs/README.md). The manual lists [the open ones](../docs/known-issues.md). The files in [`tests/`](tests) record model-run attempts to break changes and fixes.
+Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an index by family of causes](bugs/README.md). The README lists [the open ones](../README.md#known-issues). The files in [`tests/`](tests) record model-run attempts to break changes and fixes.
 
 - [Bugs that the unreleased work had found](fixes-from-unreleased-work.md)
 - [The leads of cluster version 5](leads-of-version-5.md)

@@ -1,6 +1,6 @@
 # Bugs by family of causes
 
-Each entry has a bug's trigger, cause, fix and test. The grouping is model-labelled from the entries' titles, and lists each bug once. [Known issues](../../docs/known-issues.md) lists the open ones.
+Each entry has a bug's trigger, cause, fix and test. The grouping is model-labelled from the entries' titles, and lists each bug once. [Known issues](../../README.md#known-issues) lists the open ones.
 
 ## A guess whether two copies share a history
 

@@ -38,8 +38,8 @@ func listScripts(t *testing.T) (pathsByBug map[string]string) {
 	return pathsByBug
 }
 
-func TestKnownIssuesPageListsExactlyTheBugsThatHaveAScript(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+func TestREADMEListsExactlyTheBugsThatHaveAScript(t *testing.T) {
+	page, err := os.ReadFile("../../README.md")
 	testutil.RequireNoError(t, err)
 	var listedBugs []string
 	scripts := listScripts(t)
@@ -51,17 +51,27 @@ func TestKnownIssuesPageListsExactlyTheBugsThatHaveAScript(t *testing.T) {
 	}
 	for bug := range scripts {
 		if !slices.Contains(listedBugs, bug) {
-			t.Errorf("docs/known-issues.md does not link to journal/bugs/%s.md", bug)
+			t.Errorf("README.md does not link to journal/bugs/%s.md", bug)
 		}
 	}
 }
 
-func TestExpectedFailures(t *testing.T) {
+// heavyAreaPattern matches the scripts that need several cores and up to 10 GB of disk each.
+var heavyAreaPattern = regexp.MustCompile(`^testdata/(disks|load|search)/`)
+
+func TestExpectedFailures(t *testing.T) { runScripts(t, false) }
+
+func TestHeavyExpectedFailures(t *testing.T) { runScripts(t, true) }
+
+func runScripts(t *testing.T, selectsHeavy bool) {
 	if os.Getenv(enablingVariable) == "" || os.Geteuid() != 0 {
 		t.Skipf("set %s=1 and run as root, because each script gets its own namespaces", enablingVariable)
 	}
 	environment := append(os.Environ(), "SYNCSET="+testcluster.GetExecutable(t))
 	for bug, path := range listScripts(t) {
+		if heavyAreaPattern.MatchString(path) != selectsHeavy {
+			continue
+		}
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			exitCode, output := runScript(t, path, environment)

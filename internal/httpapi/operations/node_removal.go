@@ -20,10 +20,13 @@ func (h *handlers) buildRemoveNodeRequest(call *rest.Call, state *cluster.State)
 	switch {
 	case id == h.catalog.GetNodeID():
 		return nil, rest.NewArgumentError("a node stops when it is removed, and cannot confirm that; %s", OwnRemovalAdvice)
-	case node.IsAlive && !node.IsDraining:
-		return nil, rest.NewArgumentError("node %s is alive; drain it before removing it", node.Name)
 	case node.IsAlive:
-		if reason := state.DescribeIrreplaceableData(id, buildDiskContents(h.waitForReport(call, id))); reason != "" {
+		reason := state.DescribeIrreplaceableData(id, buildDiskContents(h.waitForReport(call, id)))
+		if reason != "" && !node.IsDraining {
+			return nil, rest.NewArgumentError("node %s is alive; drain it before removing it; it also %s", node.Name, reason)
+		} else if !node.IsDraining {
+			return nil, rest.NewArgumentError("node %s is alive; drain it before removing it", node.Name)
+		} else if reason != "" {
 			return nil, rest.NewArgumentError("node [%s] %s, and repeat the command; or stop the node to give that up", node.Name, reason)
 		}
 	}
