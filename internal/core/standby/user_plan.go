@@ -32,7 +32,7 @@ type UserPlan struct {
 	Records []*protocol.User
 	// HasStamps means that nothing but stamps decides between the two clusters once Records are stored.
 	HasStamps bool
-	// ShadowedNames are the source's users that stay different in this cluster.
+	// ShadowedNames stay different from the source's users.
 	ShadowedNames []string
 	// ConflictNames lose a password or a grant that no client has revoked, because both sites have changed them.
 	ConflictNames []string
@@ -70,9 +70,9 @@ func (r *UserRequest) mergeUsers(state *cluster.State, includesUsers bool) UserP
 	if r.IsTail {
 		preference = usermerge.PreferOwn
 	}
-	for _, offered := range slices.Concat(r.Source.Users, r.Source.UserTombstones) {
+	for _, offered := range r.listOfferedRecords(state) {
 		own := state.FindUserRecord(offered.GetName())
-		if r.isReplica(state.ClusterID, own, offered) {
+		if r.isReplica(state.ClusterID, own, offered) || !includesUsers && len(offered.GetRevocations()) == 0 {
 			continue
 		} else if !includesUsers || own == nil && offered.GetSourceClusterId() == state.ClusterID { // It was deleted at version 5.
 			offered = &protocol.User{Name: offered.GetName(), Revocations: offered.GetRevocations()}
@@ -82,8 +82,10 @@ func (r *UserRequest) mergeUsers(state *cluster.State, includesUsers bool) UserP
 		if isExcluded {
 			record, hasConflict = r.excludeUser(state, offered, record)
 		}
-		if userstamp.IsLive(record) {
+		if userstamp.IsLive(record) && includesUsers {
 			record.SourceClusterId = r.selectOwner(state.ClusterID, followers, own, offered, record)
+		} else if userstamp.IsLive(record) {
+			record.SourceClusterId, record.SourceStateVersion = own.SourceClusterId, own.SourceStateVersion
 		}
 		if !isSameRecord(own, record) {
 			plan.Records = append(plan.Records, record)
@@ -91,12 +93,38 @@ func (r *UserRequest) mergeUsers(state *cluster.State, includesUsers bool) UserP
 				plan.ConflictNames = append(plan.ConflictNames, record.Name)
 			}
 		}
-		// After a promotion, this cluster's later changes are no difference worth a report.
-		if userstamp.IsLive(offered) && !userstamp.HaveSameAccess(record, offered) && (!r.IsTail || isExcluded && !hasConflict || userstamp.IsLive(record) && !isSameUser(record, offered)) {
+		if r.isReported(own, offered, record) || isExcluded && !hasConflict {
 			plan.ShadowedNames = append(plan.ShadowedNames, record.Name)
 		}
 	}
 	return plan
+}
+
+// isReported reports whether record, the merge of own and offered, differs from offered in a way that an operator must know.
+func (r *UserRequest) isReported(own, offered, record *protocol.User) bool {
+	switch {
+	case !userstamp.IsLive(offered): // The source has lost a user that this cluster has replicated.
+		return userstamp.IsLive(record) && own.GetSourceClusterId() == r.Source.ClusterId
+	case userstamp.HaveSameAccess(record, offered):
+		return false
+	}
+	// After a promotion, this cluster's later changes of the source's users are expected.
+	return !r.IsTail || userstamp.IsLive(record) && !isSameUser(record, offered)
+}
+
+// listOfferedRecords also has an empty record for each replica that the source has lost, such as by a return to disk images.
+func (r *UserRequest) listOfferedRecords(state *cluster.State) []*protocol.User {
+	records := slices.Concat(r.Source.Users, r.Source.UserTombstones)
+	isOffered := make(map[string]bool, len(records))
+	for _, record := range records {
+		isOffered[record.GetName()] = true
+	}
+	for name, own := range state.Users {
+		if own.SourceClusterId == r.Source.ClusterId && !isOffered[name] {
+			records = append(records, &protocol.User{Name: name})
+		}
+	}
+	return records
 }
 
 // excludeUser returns the tombstone that replaces record, a user of the tail whose name a client has deleted here since the
@@ -133,6 +161,8 @@ func isSameUser(a, b *protocol.User) bool {
 func (r *UserRequest) selectOwner(clusterID string, followers map[string]string, own, offered, record *protocol.User) string {
 	owner, sourceID := own.GetSourceClusterId(), r.Source.ClusterId
 	switch {
+	case !isSameUser(record, offered) && owner == sourceID: // The source cannot revoke it, so this cluster's clients must be able to.
+		return ""
 	case !isSameUser(record, offered):
 		return owner
 	case offered.SourceClusterId == clusterID && !slices.Contains(r.Source.TailClusterIds, clusterID):

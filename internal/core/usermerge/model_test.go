@@ -233,11 +233,16 @@ func (m *userModel) copyUsers(site *userSite, export userExport, maxCommandCount
 
 const unlimitedCommandCount = 20
 
-// checkDifferences requires that a standby names each of its source's users that it does not have.
+// checkDifferences requires that a standby names each of its source's users that it does not have, and that its
+// clients can delete a user that the source lacks.
 func (m *userModel) checkDifferences(site *userSite, export userExport, plan standby.UserPlan) {
 	for name, offered := range export.state.Users {
 		isExplained := slices.Contains(plan.ShadowedNames, name) || name == plan.RetainedName || offered.SourceClusterId == site.state.ClusterID || cluster.IsTailPending(site.state.Indices["scans"])
 		m.requireTrue(isExplained || userstamp.HaveSameAccess(site.state.Users[name], offered), "%s lacks the source's %s, and does not name it", site.state.ClusterID, name)
+	}
+	for name, own := range site.state.Users {
+		isLocked := site.state.ListFollowingIndices()[own.SourceClusterId] != ""
+		m.requireTrue(!isLocked || export.state.Users[name] != nil || name == plan.RetainedName, "neither site can delete %s at %s", name, site.state.ClusterID)
 	}
 }
 

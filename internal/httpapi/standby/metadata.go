@@ -141,7 +141,7 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 			return err
 		}
 		change := plan.change
-		report.addPlan(plan.users, request.IsTail)
+		report.addPlan(plan.users)
 		if change == nil {
 			h.catalog.FenceAliases(slices.Concat(index.UnfencedAliases, catalog.ListAliasNames(index.Aliases)), call.GetDeadline()) // A promotion confirms them in any case.
 			response := map[string]any{"acknowledged": plan.aliasError == nil, "has_lost_source_state": index.StandbyMetadata.GetHasLostSourceState()}

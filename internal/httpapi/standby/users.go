@@ -52,11 +52,8 @@ type userReport struct {
 	retainedName                 string
 }
 
-func (r *userReport) addPlan(plan standby.UserPlan, isTail bool) {
+func (r *userReport) addPlan(plan standby.UserPlan) {
 	joinNames := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	if !isTail {
-		r.shadowedNames = nil
-	}
 	r.shadowedNames, r.conflictNames, r.retainedName = joinNames(r.shadowedNames, plan.ShadowedNames), joinNames(r.conflictNames, plan.ConflictNames), plan.RetainedName
 }
 

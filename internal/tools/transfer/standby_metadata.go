@@ -98,8 +98,8 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 	logConflictingUsers(response)
 	if names := response.Get("shadowed_users"); names.Raw != m.shadowedNames {
 		m.shadowedNames = names.Raw
-		logShadowedUsers(response, "some users differ from the source's, because the standby's cluster has its own of the same names, or has received their revocation; "+
-			"unless that is intended, delete the own ones there, or set the revoked ones again at the source")
+		logShadowedUsers(response, "some users differ between the sites: the standby's cluster has its own of these names, or changes that the source lacks; "+
+			"unless that is intended, delete them at each site that allows it, and create them again at the source")
 	}
 	if err := checkRetainedAdministrator(response); err != nil { // The standby lacks a revocation, so its lag must grow.
 		m.administratorWarnings.Do(func() { slog.Warn("retrying to replicate a revocation", "error", err) })
