@@ -154,7 +154,7 @@ func (r *UserRequest) isReplica(clusterID string, own, offered *protocol.User) b
 }
 
 func isSameUser(a, b *protocol.User) bool {
-	return userstamp.IsLive(a) && userstamp.IsLive(b) && userstamp.GetStamp(a).CreatorId == userstamp.GetStamp(b).CreatorId
+	return userstamp.IsLive(a) && userstamp.IsLive(b) && userstamp.GetCreatorID(a) == userstamp.GetCreatorID(b)
 }
 
 // selectOwner returns the source_cluster_id of record, which is the merge of own and offered. No merge depends on it.

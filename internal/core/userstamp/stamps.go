@@ -46,15 +46,23 @@ func GetStamp(user *protocol.User) *protocol.UserStamp {
 	if len(user.Stamp.GetPasswords()) == 1+len(user.OldPasswordHashes) && user.Stamp.Grants != nil {
 		return user.Stamp
 	}
-	stamp, changeNumber := &protocol.UserStamp{CreatorId: user.Stamp.GetCreatorId(), CreationNumber: user.Stamp.GetCreationNumber()}, uint64(1)
+	stamp, changeNumber := &protocol.UserStamp{CreatorId: GetCreatorID(user), CreationNumber: user.Stamp.GetCreationNumber()}, uint64(1)
 	if user.Stamp == nil {
-		stamp.CreatorId, changeNumber = computeFingerprint(user.PasswordHash), 0
+		changeNumber = 0
 	}
 	stamp.Grants = &protocol.ValueStamp{Fingerprint: computeGrantsFingerprint(user.Grants), ChangeNumber: changeNumber}
 	for _, hash := range ListHashes(user) {
 		stamp.Passwords = append(stamp.Passwords, &protocol.ValueStamp{Fingerprint: computeFingerprint(hash), ChangeNumber: changeNumber})
 	}
 	return stamp
+}
+
+// GetCreatorID returns the creator_id of GetStamp, without the cost of the other fields.
+func GetCreatorID(user *protocol.User) uint64 {
+	if user.Stamp == nil {
+		return computeFingerprint(user.PasswordHash)
+	}
+	return user.Stamp.CreatorId
 }
 
 // CompactStamp returns stamp as a record stores it. That of a user who has never been changed omits the values.
