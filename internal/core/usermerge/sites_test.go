@@ -82,6 +82,21 @@ func TestTailAddsNoUserWhoseNameTheNewSiteHasDeleted(t *testing.T) {
 	m.requireMirror(east)
 }
 
+// Random runs rarely have a source without any record of a name.
+func TestModelKeepsAndReleasesAUserThatTheSourceHasLost(t *testing.T) {
+	m := newUserModel(t, 0, cluster.VersionUserStamps)
+	east, west := m.sites[0], m.sites[1]
+	image := east.exportUsers()
+	m.putUser(east, buildReader("scanner", "first"))
+	m.followSite(west, east)
+	m.requireMirror(west)
+	request := standby.UserRequest{Index: west.state.Indices["scans"], Source: &protocol.SourceMetadata{ClusterId: "east"}}
+	standby.ExportUsers(image.state, request.Source)
+	names := request.PlanUsers(west.state).ShadowedNames
+	m.copyUsers(west, image, unlimitedCommandCount)
+	m.requireTrue(west.state.Users["scanner"] != nil && slices.Contains(names, "scanner"), "west has %v and names %v, expected scanner in both", west.state.Users, names)
+}
+
 func TestPasswordThatAClientSetsAgainIsReplicated(t *testing.T) {
 	m := newUserModel(t, 0, cluster.VersionUserStamps)
 	east, west := m.sites[0], m.sites[1]

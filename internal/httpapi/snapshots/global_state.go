@@ -70,7 +70,7 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 	users, counts := selectUsers(state, metadata, options.includesUsers)
 	var userRequests, requests []*protocol.AdminRequest
 	if options.excludesUsers {
-		users, counts["restored"], counts["skipped"] = nil, 0, counts["skipped"]+counts["restored"]
+		counts["restored"], counts["skipped"] = 0, counts["skipped"]+counts["restored"]
 	} else {
 		userRequests = buildUserRequests(state, users, metadata.ClusterId)
 	}
