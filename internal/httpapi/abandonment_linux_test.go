@@ -6,10 +6,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/testutil"
@@ -143,4 +145,33 @@ func TestChangeThatIsPipelinedBehindASlowRequestIsApplied(t *testing.T) {
 	if responses, err := io.ReadAll(connection); !strings.Contains(string(responses), "HTTP/1.1 201") {
 		t.Errorf("responses=%q and err=%v, expected the status 201", responses, err)
 	}
+}
+
+// slowCatalogBackend calls wait in each catalog check.
+type slowCatalogBackend struct {
+	*apitest.Backend
+	wait func()
+}
+
+func (b slowCatalogBackend) ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error {
+	b.wait()
+	return b.Backend.ExecuteWithCatalogCheck(requests, timeout)
+}
+
+func TestWriteThatIsAbandonedDuringNameResolutionIsNotSent(t *testing.T) {
+	t.Parallel()
+	client, backend := startAliasServer(t)
+	outdated := backend.GetState()
+	client.RequireStatus(http.StatusOK, "PUT /new/_alias/parcels", "")
+	backend.SetKnownState(outdated)
+	connections := make(chan *net.TCPConn, 1)
+	connection := dialServer(t, apitest.StartRawServer(t, httpapi.Options{Backend: slowCatalogBackend{backend, sync.OnceFunc(func() {
+		_ = (<-connections).CloseWrite() // After an error, the status is 201.
+		time.Sleep(2 * time.Second)
+	})}}))
+	connections <- connection
+	_, err := io.WriteString(connection, formatClosingRequest("PUT /parcels/_create/1?timeout=1m", "{}"))
+	testutil.RequireNoError(t, err)
+	requireRawStatus(t, connection, http.StatusServiceUnavailable)
+	client.RequireStatus(http.StatusNotFound, "GET /new/_doc/1", "")
 }

@@ -19,10 +19,12 @@ func TestRepeatedAliasChangeIsRefusedOnlyAfterItsFence(t *testing.T) {
 		{"POST /_aliases", `{"actions":[{"remove_index":{"index":"old"}},{"add":{"index":"new","alias":"old"}}]}`, 400},
 		{"POST /_aliases", `{"actions":[{"remove_index":{"index":"old"}}]}`, 404},
 		{"PUT /newer", `{"aliases":{"scans":{"is_write_index":true}}}`, 400},
+		{"PUT /templated", `{}`, 400},
 	} {
 		t.Run(test.body, func(t *testing.T) {
 			t.Parallel()
 			client, backend := startAliasServer(t)
+			client.RequireStatus(200, "PUT /_index_template/t", `{"index_patterns":["templated"],"template":{"aliases":{"scans":{"is_write_index":true}}}}`)
 			backend.SetFaults(apitest.Faults{UnfencedShard: backend.GetState().Indices["old"].FirstShardId, InterceptExecute: func(requests []protocol.Request) error {
 				for i := range requests {
 					apitest.SetOutcome(&requests[i], protocol.OutcomeUnavailable)

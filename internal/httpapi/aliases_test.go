@@ -151,13 +151,15 @@ func TestSearchOfAnAliasFindsAnIndexThatATemplateHasAdded(t *testing.T) {
 
 // startServerWithGrants serves backend to a client with the grants of this text.
 func startServerWithGrants(t *testing.T, backend *apitest.Backend, texts ...string) *apitest.Client {
+	return apitest.StartServer(t, httpapi.Options{Backend: backend, Authenticate: newGrantAuthenticator(texts...)})
+}
+
+func newGrantAuthenticator(texts ...string) func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
 	var grants access.Grants
 	for _, text := range texts {
 		grants = append(grants, access.SplitGrant(text))
 	}
-	return apitest.StartServer(t, httpapi.Options{Backend: backend, Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
-		return grantee{grants}, nil
-	}})
+	return func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) { return grantee{grants}, nil }
 }
 
 type grantee struct{ grants access.Grants }

@@ -33,7 +33,8 @@ func IsNamePattern(term string) bool {
 	return term == "_all" || strings.Contains(term, "*")
 }
 
-// SelectIndices is SelectByName for the indices that are not being deleted, in name order. An alias selects its indices.
+// SelectIndices is SelectByName for the indices that are not being deleted, in name order. An alias selects its indices,
+// and excludes none, so that a new alias never removes an index from the snapshots of a policy.
 func SelectIndices(indices map[string]*protocol.Index, terms []string) (selected []*protocol.Index, missingName string) {
 	for _, index := range indices {
 		if index.Deletion == nil {
@@ -42,21 +43,27 @@ func SelectIndices(indices map[string]*protocol.Index, terms []string) (selected
 	}
 	slices.SortFunc(selected, func(a, b *protocol.Index) int { return strings.Compare(a.Name, b.Name) })
 	var expandedTerms []string
+	if len(terms) > 0 && strings.HasPrefix(terms[0], "-") {
+		expandedTerms = []string{"_all"}
+	}
 	for _, term := range terms {
 		expandedTerms = append(expandedTerms, expandAliasTerm(selected, term)...)
 	}
 	return SelectByName(selected, (*protocol.Index).GetName, expandedTerms)
 }
 
-// expandAliasTerm returns terms without aliases that select or exclude the same indices as term.
+// expandAliasTerm returns terms without aliases that have the same effect as term.
 func expandAliasTerm(indices []*protocol.Index, term string) (terms []string) {
-	pattern := strings.TrimPrefix(term, "-")
+	pattern, isExclusion := strings.CutPrefix(term, "-")
+	isAlias := false
 	for _, index := range indices {
 		if slices.ContainsFunc(index.Aliases, func(alias *protocol.Alias) bool { return access.MatchPattern(pattern, alias.Name) }) {
-			terms = append(terms, strings.TrimSuffix(term, pattern)+index.Name)
+			if isAlias = true; !isExclusion {
+				terms = append(terms, index.Name)
+			}
 		}
 	}
-	if len(terms) == 0 || IsNamePattern(pattern) {
+	if !isAlias || IsNamePattern(pattern) {
 		terms = append(terms, term)
 	}
 	return terms

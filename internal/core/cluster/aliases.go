@@ -18,6 +18,9 @@ import (
 // MaxAliasCount is the largest number of pairs of an index and an alias.
 const MaxAliasCount = 20_000
 
+// VersionDeletionChangesAliases is the cluster version from which the deletion of an index with aliases raises the catalog version.
+const VersionDeletionChangesAliases = Version6
+
 // AliasProblem is the rule that an AliasError reports.
 type AliasProblem uint8
 
@@ -194,8 +197,7 @@ func (s *State) BuildReplacements(change *protocol.AliasChange) (replacements []
 func (e *editor) changeAliases(change *protocol.AliasChange) *protocol.ChangeResult {
 	replacements, areAllOpen := e.BuildReplacements(change)
 	scope := e.GetAliasScope(replacements)
-	isChanged := func(index *protocol.Index) bool { return index.AliasVersion > change.GetBaseStateVersion() }
-	if !areAllOpen || slices.ContainsFunc(replacements, isChanged) || slices.ContainsFunc(scope.Indices, isChanged) {
+	if !areAllOpen || hasAliasChange(slices.Concat(replacements, scope.Indices), change.GetBaseStateVersion()) {
 		return refuseConflict("the aliases or their indices")
 	}
 	err := e.CheckAliases(replacements)
@@ -217,6 +219,11 @@ func (e *editor) changeAliases(change *protocol.AliasChange) *protocol.ChangeRes
 		}
 	}
 	return nil
+}
+
+// hasAliasChange reports whether an alias of one of indices has changed after baseStateVersion.
+func hasAliasChange(indices []*protocol.Index, baseStateVersion uint64) bool {
+	return slices.ContainsFunc(indices, func(index *protocol.Index) bool { return index.AliasVersion > baseStateVersion })
 }
 
 // startAliasFences precedes the change of the aliases themselves.

@@ -25,6 +25,9 @@ func (e *editor) deleteIndex(uuid string, waitsForFencing bool) *protocol.Change
 	if err := e.CheckDeletion(index); err != nil {
 		return refuseInvalid("%v", err)
 	}
+	if len(index.Aliases) > 0 && e.HasVersion(VersionDeletionChangesAliases) {
+		e.aliasChangeCount++
+	}
 	deletion := &protocol.IndexDeletion{StateVersion: e.Version + 1}
 	for number := range uint64(index.Settings.ShardCount) {
 		unfenced := &protocol.UnfencedShard{Id: index.FirstShardId + number}

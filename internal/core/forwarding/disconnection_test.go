@@ -50,3 +50,16 @@ func TestWriteInDoubtIsNotRepeatedAfterAPauseBeyondItsTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitBeforeTheSubmissionCountsTowardAbandonment(t *testing.T) {
+	for age, isExpectedCompleted := range map[time.Duration]bool{0: false, protocol.MinAbandonedRequestAge * 3 / 4: true} {
+		f := newCreditFixture()
+		f.isCongested = true
+		call := f.submitWrites(1, time.Minute)
+		call.Request.ResultBudget, call.Request.Age = &testClient{isDisconnected: true}, age
+		f.advanceTime(protocol.MinAbandonedRequestAge / 2)
+		if isCompleted := len(f.completed) > 0; isCompleted != isExpectedCompleted {
+			t.Errorf("age=%v: isCompleted=%t", age, isCompleted)
+		}
+	}
+}

@@ -18,9 +18,6 @@ import (
 // stalledCallAge is the age from which a call leads to Effects.CompareStates, and the interval of that.
 const stalledCallAge = 200 * time.Millisecond
 
-// minAbandonedCallAge lets a client that has closed only its sending half wait for a failover.
-const minAbandonedCallAge = 2 * time.Second
-
 // Effects performs a Forwarder's I/O. No method may block or call back into the Forwarder.
 type Effects interface {
 	// CanSend reports whether the connection to node has space for an attempt of size bytes.
@@ -242,7 +239,7 @@ func (f *Forwarder) Tick() {
 // the deadline. It then ends as it would at the deadline.
 func (f *Forwarder) isAbandoned(call *Call) bool {
 	budget := call.Request.ResultBudget
-	return f.now >= call.retryTime && f.now-call.submitTime >= minAbandonedCallAge && !call.credit.IsQueued() && budget != nil && budget.IsDisconnected()
+	return f.now >= call.retryTime && call.Request.Age+f.now-call.submitTime >= protocol.MinAbandonedRequestAge && !call.credit.IsQueued() && budget != nil && budget.IsDisconnected()
 }
 
 // hasOverloadExpired ends a wait for credit or for an overloaded shard before the deadline if the refusal

@@ -124,10 +124,10 @@ func (c *IndexResolver) SendAdminRequest(deadline time.Time, request *protocol.A
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	if growth := computeMetadataGrowth(c.GetState(), request); growth > 0 {
+	if growth := ComputeMetadataGrowth(c.GetState(), request); growth > 0 {
 		defer c.pendingMetadataGrowth.Add(-growth)
 		pendingGrowth := c.pendingMetadataGrowth.Add(growth)
-		if err := checkMetadataSize(c.GetState(), pendingGrowth); err != nil {
+		if err := CheckMetadataSize(c.GetState(), pendingGrowth); err != nil {
 			return nil, err
 		}
 	}

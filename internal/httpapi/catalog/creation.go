@@ -17,18 +17,30 @@ import (
 // SettingAutoCreateIndex is the cluster setting that says which indices a write may create.
 const SettingAutoCreateIndex = "action.auto_create_index"
 
-// CreateIndex creates an index from overrides, and from the template that matches name when the creation commits.
-func (c *IndexResolver) CreateIndex(state *cluster.State, name string, overrides Definition, requester *protocol.Requester, deadline time.Time) error {
+// BuildCreation returns the request that creates an index from overrides, and from the template that matches name when it commits.
+// If state has that name, it returns the request and the control plane's refusal.
+func BuildCreation(state *cluster.State, name string, overrides Definition) (*protocol.AdminRequest, error) {
+	index, err := buildIndex(state, name, overrides)
+	if err != nil {
+		return nil, err
+	}
+	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}
+	if state.Indices[name] != nil {
+		refusal := state.CheckNewIndices(index)
+		return request, &AdminRefusal{Code: refusal.Error, Reason: refusal.ErrorReason}
+	}
+	state.ExpectTemplate(request, findTemplate(state, name))
+	return request, CheckAliases(state, index)
+}
+
+// autoCreateIndex creates the index of a write, and tries again after a concurrent change of its template.
+func (c *IndexResolver) autoCreateIndex(state *cluster.State, name string, requester *protocol.Requester, deadline time.Time) error {
 	for ; time.Now().Before(deadline); state = c.GetState() {
-		index, err := buildIndex(state, name, overrides)
-		if err == nil && state.Indices[name] == nil {
-			err = CheckAliases(state, index)
-		}
+		request, err := BuildCreation(state, name, Definition{})
 		if err != nil {
 			return err
 		}
-		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}, Requester: requester}
-		state.ExpectTemplate(request, findTemplate(state, name))
+		request.Requester = requester
 		if _, err = c.SendAdminRequest(deadline, request); !IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
 			return err
 		}
@@ -78,7 +90,7 @@ func (c *IndexResolver) EnsureIndex(name string, requester *protocol.Requester, 
 	ownedName := strings.Clone(name) // name may refer to a pooled request body.
 	select {
 	case result := <-c.creations.DoChan(ownedName, func() (any, error) {
-		return nil, c.CreateIndex(state, ownedName, Definition{}, requester, time.Now().Add(rest.DefaultTimeout))
+		return nil, c.autoCreateIndex(state, ownedName, requester, time.Now().Add(rest.DefaultTimeout))
 	}):
 		if index := c.GetState().Indices[name]; index != nil {
 			return index, nil

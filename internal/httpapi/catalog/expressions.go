@@ -24,14 +24,18 @@ func (c *IndexResolver) AuthorizeExpression(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	hasPattern := false
-	for _, term := range terms {
-		if isExclusion := hasPattern && strings.HasPrefix(term, "-"); !isExclusion && isForbiddenTerm(call, term) && !c.HasAliasIndex(term, call.IsAllowed) {
-			return call.NewForbiddenError(term)
+	return c.AuthorizeNames(call, func() error {
+		hasPattern := false
+		for _, term := range terms {
+			if isExclusion := hasPattern && strings.HasPrefix(term, "-"); !isExclusion && isForbiddenTerm(call, term) {
+				if refusal := c.CheckNameGrant(call, term, call.IsAllowed); refusal != nil {
+					return refusal
+				}
+			}
+			hasPattern = hasPattern || strings.Contains(term, "*")
 		}
-		hasPattern = hasPattern || strings.Contains(term, "*")
-	}
-	return rest.AuthorizeAnyIndex(call)
+		return rest.AuthorizeAnyIndex(call)
+	})
 }
 
 func isForbiddenTerm(call *rest.Call, term string) bool {
@@ -39,11 +43,14 @@ func isForbiddenTerm(call *rest.Call, term string) bool {
 }
 
 // ResolveIndices expands the call's index expression in this node's state, which it also returns. Like
-// FindIndex, it asks the control plane before a 404. The result may lack an index that this node has
-// not heard of if AllowsMissingIndices holds.
-func (c *IndexResolver) ResolveIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
-	state := c.GetState()
-	indices, err := ExpandIndices(call, state)
+// FindIndex, it asks the control plane before a 404, and it confirms any other refusal. The result may lack an index
+// that this node has not heard of if AllowsMissingIndices holds.
+func (c *IndexResolver) ResolveIndices(call *rest.Call) (state *cluster.State, indices []*protocol.Index, err error) {
+	err = c.ConfirmRefusal(call, func() (refusal error) {
+		state = c.GetState()
+		indices, refusal = ExpandIndices(call, state)
+		return refusal
+	})
 	for _, getNewerState := range [...]func(time.Time) (*cluster.State, error){c.ConfirmIndexList, c.RefreshState} {
 		if err == nil || rest.ToError(err).Status != http.StatusNotFound || call.GetBool("local", false) {
 			break
@@ -106,7 +113,7 @@ func GetAliasVersion(call *rest.Call, state *cluster.State) uint64 {
 func expandAlias(call *rest.Call, alias string, indices []*protocol.Index, isAccepted bool) ([]*protocol.Index, error) {
 	switch {
 	case slices.ContainsFunc(indices, func(index *protocol.Index) bool { return !call.IsAllowed(index.Name) }):
-		return nil, call.NewForbiddenError(alias)
+		return nil, NewForbiddenNameError(call, alias, true)
 	case isAccepted:
 		return indices, nil
 	case call.GetBool("ignore_unavailable", false):

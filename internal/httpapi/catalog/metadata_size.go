@@ -20,8 +20,8 @@ const (
 	maxUncheckedValueSize = 32
 )
 
-// computeMetadataGrowth returns the number of bytes that request would add to state, or zero if it is negligible.
-func computeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) (growth int64) {
+// ComputeMetadataGrowth returns the number of bytes that request would add to state, or zero if it is negligible.
+func ComputeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) (growth int64) {
 	// A repeated request may already be applied.
 	computeIndexGrowth := func(index *protocol.Index) int64 {
 		return computeRecordGrowth(state.FindIndexByUUID(index.Uuid).GetSettings(), index.Settings)
@@ -72,10 +72,14 @@ func computeRecordGrowth(current, replacement proto.Message) int64 {
 
 // AddsMetadata reports whether CheckMetadataGrowth can refuse request.
 func AddsMetadata(state *cluster.State, request *protocol.AdminRequest) bool {
-	return computeMetadataGrowth(state, request) > 0
+	return ComputeMetadataGrowth(state, request) > 0
 }
 
-func checkMetadataSize(state *cluster.State, pendingGrowth int64) error {
+// CheckMetadataSize refuses a positive pendingGrowth that would take state beyond the limit.
+func CheckMetadataSize(state *cluster.State, pendingGrowth int64) error {
+	if pendingGrowth == 0 {
+		return nil
+	}
 	size := pendingGrowth
 	for _, index := range state.Indices {
 		size += int64(proto.Size(index.Settings))
@@ -91,8 +95,5 @@ func checkMetadataSize(state *cluster.State, pendingGrowth int64) error {
 
 // CheckMetadataGrowth returns the error that SendAdminRequest would give a request beyond the limit.
 func CheckMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) error {
-	if growth := computeMetadataGrowth(state, request); growth > 0 {
-		return checkMetadataSize(state, growth)
-	}
-	return nil
+	return CheckMetadataSize(state, ComputeMetadataGrowth(state, request))
 }

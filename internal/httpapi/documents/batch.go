@@ -39,8 +39,8 @@ type item struct {
 	target int
 	index  *protocol.Index
 	shard  protocol.ShardID
-	// isRefusedByIndex marks an err that follows from the index's settings.
-	isRefusedByIndex bool
+	// isRefusedByState marks an err that follows from the alias, the name or the settings of an index in this process's state.
+	isRefusedByState bool
 	isDone           bool
 	err              *rest.Error
 	writeResult      protocol.WriteResult
@@ -52,6 +52,8 @@ type batch struct {
 	items []item
 	// pending holds the items of the current attempt, by shard and then in request order.
 	pending []pendingItem
+	// refusedItems has the positions of the other unfinished items.
+	refusedItems []int
 	// targets has one element per index name of the current attempt, and targetPositions finds it.
 	targets         []target
 	targetPositions map[string]int
@@ -94,7 +96,7 @@ func clearSlice[Element any](slice []Element) []Element {
 }
 
 func (b *batch) resetRequests() {
-	b.pending, b.requests = b.pending[:0], clearSlice(b.requests)
+	b.pending, b.refusedItems, b.requests = b.pending[:0], b.refusedItems[:0], clearSlice(b.requests)
 	b.targets, b.aliasVersion, b.isAliasOutdated = clearSlice(b.targets), 0, false
 	clear(b.targetPositions)
 	b.writes, b.reads, b.keys = clearSlice(b.writes), clearSlice(b.reads), clearSlice(b.keys)
@@ -108,6 +110,11 @@ func (b *batch) addItem(indexName, id, routing string) *item {
 
 func (i *item) getRequestedName() string {
 	return cmp.Or(i.aliasName, i.indexName)
+}
+
+// refusesIndexName is false for a deletion, which in OpenSearch may name an existing index despite require_alias.
+func (i *item) refusesIndexName() bool {
+	return i.requiresAlias && i.write.Action != protocol.ActionDelete
 }
 
 func (i *item) isBulkItem() bool {
@@ -142,7 +149,7 @@ type operation interface {
 	// createsIndex reports whether the item may create its index.
 	createsIndex(item *item) bool
 	// checkItems follows routeItems. It may fail items and remove them from b.pending, or refuse the whole request.
-	checkItems(indexCatalog *catalog.IndexResolver, b *batch) error
+	checkItems(b *batch) error
 	// executePending sends b.pending, and sets isDone except on items whose shard was deleted or whose alias has changed.
 	executePending(indexCatalog *catalog.IndexResolver, call *rest.Call, b *batch, deadline time.Time) error
 }
@@ -153,7 +160,7 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 	deadline, hasShardResult := call.GetDeadline(), false
 	for attempt, deletionCount := 0, 0; ; attempt++ {
 		h.routeItems(call, b, kind, deadline)
-		if err := kind.checkItems(h.catalog, b); err != nil || len(b.pending) == 0 {
+		if err := kind.checkItems(b); err != nil || len(b.pending) == 0 {
 			return err
 		}
 		err := kind.executePending(h.catalog, call, b, deadline)
@@ -190,8 +197,8 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 // reopenRefusedItems lets the index that replaces a deleted one, or takes over an alias, decide about all items of an atomic group.
 func (b *batch) reopenRefusedItems() {
 	for i := range b.items {
-		if item := &b.items[i]; item.isRefusedByIndex {
-			item.isRefusedByIndex, item.isDone, item.err = false, false, nil
+		if item := &b.items[i]; item.isRefusedByState {
+			item.isRefusedByState, item.isDone, item.err = false, false, nil
 		}
 	}
 }

@@ -37,9 +37,8 @@ type fieldQuery struct {
 	// hasUnevenMatches is set once equal shares of sufficientCount have not sufficed.
 	hasUnevenMatches bool
 	// afterKey is the sort key of the last hit of a scroll.
-	afterKey          []byte
-	scrollNumber      uint64
-	hasRefreshedState bool
+	afterKey     []byte
+	scrollNumber uint64
 
 	// compiled is the query for one of the indices, or nil if there is none. plans has the plan of each.
 	compiled *query.Query

@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
@@ -94,6 +93,6 @@ func appendGetResult(output []byte, call *rest.Call, item *item) []byte {
 	return append(item.selection.appendMembers(append(output, `,"found":true`...), call, item.index, stored.Source), '}')
 }
 
-func (readOperation) checkItems(*catalog.IndexResolver, *batch) error {
+func (readOperation) checkItems(*batch) error {
 	return nil
 }

@@ -19,21 +19,23 @@ func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (writeOperati
 	if violation != "" {
 		return writeOperation{}, rest.NewArgumentError("[atomic] is true, but %s; nothing was applied", violation)
 	}
-	var target target
+	err := h.catalog.ConfirmRefusal(call, func() error {
+		target := h.newTarget(call, items[0].getRequestedName())
+		for i := range items {
+			if err := target.admitItem(call, &items[i]); err != nil {
+				return newGroupRefusal(i, err)
+			} else if items[i].refusesIndexName() && !target.IsAlias() {
+				return newGroupRefusal(i, newAliasRequiredError(target.Name))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return writeOperation{}, err
+	}
 	for i := range items {
-		if i == 0 {
-			target = h.newTarget(call, items[0].indexName)
-		}
-		if err := cmp.Or(target.admitItem(call, &items[i]), items[i].err); err != nil {
-			return writeOperation{}, newGroupRefusal(i, err)
-		}
-		if items[i].requiresAlias && !target.isAlias() {
-			if err := h.catalog.ConfirmIndices(call.GetDeadline()); err != nil {
-				return writeOperation{}, err
-			}
-			if target = h.newTarget(call, target.name); !target.isAlias() {
-				return writeOperation{}, newGroupRefusal(i, newAliasRequiredError(target.name))
-			}
+		if items[i].err != nil {
+			return writeOperation{}, newGroupRefusal(i, items[i].err)
 		}
 	}
 	return writeOperation{isGroup: true, requiresValidItems: true}, nil
@@ -43,7 +45,7 @@ func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (writeOperati
 func (o writeOperation) checkGroup(b *batch) error {
 	for i := range b.items {
 		switch failure := b.items[i].err; {
-		case failure == nil || failure.Status == http.StatusNotFound && !b.items[i].isRefusedByIndex || failure.Type == versionAheadErrorType:
+		case failure == nil || failure.Status == http.StatusNotFound && !b.items[i].isRefusedByState || failure.Type == versionAheadErrorType:
 		case failure.Status >= http.StatusInternalServerError || failure.Status == http.StatusTooManyRequests:
 			// The item may be valid, and its retry would be no part of the group.
 			for _, pending := range b.pending {

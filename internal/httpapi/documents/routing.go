@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"syncset/internal/core/document"
@@ -17,53 +16,81 @@ import (
 // target is what the items with one index name share in one attempt. The name is resolved once, because a
 // concurrent deletion could otherwise split an atomic group over two indices, or reorder the writes of one key.
 type target struct {
-	// name is that of an index or an alias, and indexName that of the index, as far as it is known.
-	name, indexName string
-	// aliasVersion is zero unless name is an alias.
-	aliasVersion uint64
-	// hasRole is set if the client has the route's role on the index.
-	hasRole bool
-	// isUsed, createsIndex, lacksRouting and requiresAlias are set if they hold for any authorized item.
-	isUsed, createsIndex, lacksRouting, requiresAlias bool
-	// maxExternalVersion is the highest of those items.
-	maxExternalVersion uint64
-
-	index *protocol.Index
-	// err fails all items, and confirmationError those that index would refuse without asking a shard.
-	err, confirmationError error
+	catalog.Resolution
+	// isUsed and createsIndex are set if they hold for any authorized item.
+	isUsed, createsIndex bool
+	// err fails all items. It is from this process's state for an alias, and otherwise from the control plane's.
+	err error
 }
 
-// routeItems authorizes the unfinished items, finds their shards and fills b.pending.
+// routeItems authorizes the unfinished items, finds their shards and fills b.pending. If this process's state refuses an item,
+// it confirms that state. If the state has changed, it routes all items again, so that a name has one meaning for them.
 func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadline time.Time) {
-	for range maxAttemptCount {
+	for attemptCount := 1; ; attemptCount++ {
+		state, isConfirmed, isLastAttempt := h.catalog.GetState(), call.HasCheckedState, attemptCount == maxAttemptCount
 		b.resetRequests()
 		h.collectTargets(call, b, kind)
-		if isAliasChanged := h.resolveTargets(call, b.targets, deadline); !isAliasChanged {
-			break
+		if isAliasChanged := h.resolveTargets(call, b.targets, deadline); isAliasChanged && !isLastAttempt {
+			continue
 		}
+		var confirmationError error
+		if hasStateRefusal := h.assignShards(call, b); hasStateRefusal {
+			confirmationError = h.catalog.ConfirmState(call)
+			if isOutdated := confirmationError == nil && !isConfirmed && h.catalog.GetState() != state; isOutdated && !isLastAttempt {
+				continue
+			} else if isOutdated {
+				confirmationError = catalog.ErrAliasChanged
+			}
+		}
+		b.finishRefusedItems(confirmationError)
+		return
 	}
+}
+
+// assignShards adds each unfinished item to b.pending, or sets its err and adds it to b.refusedItems.
+func (h *handlers) assignShards(call *rest.Call, b *batch) (hasStateRefusal bool) {
 	for itemIndex := range b.items {
 		item := &b.items[itemIndex]
 		if item.isDone {
 			continue
 		}
-		if err := b.targets[item.target].checkItem(item); err != nil {
-			item.setError(err)
-			item.isRefusedByIndex = b.targets[item.target].err == nil
-			continue
+		target := &b.targets[item.target]
+		isRefusedByState := item.err != nil || target.err == nil || target.IsAlias()
+		if item.err == nil {
+			item.err = target.checkItem(item)
 		}
-		keyStart := len(b.keyBytes)
-		b.keyBytes = protocol.AppendKey(b.keyBytes, item.routing, item.id)
-		item.write.Key, item.index = protocol.ViewKey(b.keyBytes[keyStart:]), b.targets[item.target].index
-		item.shard = document.GetShardID(item.index, item.write.Key.GetRouting())
-		b.pending = append(b.pending, pendingItem{item.shard, itemIndex})
+		if item.err == nil {
+			keyStart := len(b.keyBytes)
+			b.keyBytes = protocol.AppendKey(b.keyBytes, item.routing, item.id)
+			item.write.Key, item.index = protocol.ViewKey(b.keyBytes[keyStart:]), target.Index
+			item.shard = document.GetShardID(item.index, item.write.Key.GetRouting())
+			if call.Route.Role == rest.RoleWrite {
+				item.err = checkVersion(h.catalog, item)
+			}
+		}
+		if item.isRefusedByState = item.err != nil && isRefusedByState; item.err == nil {
+			b.pending = append(b.pending, pendingItem{item.shard, itemIndex})
+		} else {
+			b.refusedItems, hasStateRefusal = append(b.refusedItems, itemIndex), hasStateRefusal || isRefusedByState
+		}
 	}
 	slices.SortFunc(b.pending, func(left, right pendingItem) int {
 		return cmp.Or(cmp.Compare(left.shard, right.shard), cmp.Compare(left.itemIndex, right.itemIndex))
 	})
+	return hasStateRefusal
 }
 
-// collectTargets fills b.targets, and fails the forbidden items.
+// finishRefusedItems replaces the refusals of this process's state by confirmationError, unless that is nil.
+func (b *batch) finishRefusedItems(confirmationError error) {
+	for _, itemIndex := range b.refusedItems {
+		item := &b.items[itemIndex]
+		if item.isDone = true; item.isRefusedByState && confirmationError != nil {
+			item.setError(confirmationError)
+		}
+	}
+}
+
+// collectTargets fills b.targets, and sets the err of each unfinished item to the result of its authorization.
 func (h *handlers) collectTargets(call *rest.Call, b *batch, kind operation) {
 	position := 0
 	for i := range b.items {
@@ -71,19 +98,12 @@ func (h *handlers) collectTargets(call *rest.Call, b *batch, kind operation) {
 		if item.isDone {
 			continue
 		}
-		if name := item.getRequestedName(); len(b.targets) == 0 || b.targets[position].name != name {
+		if name := item.getRequestedName(); len(b.targets) == 0 || b.targets[position].Name != name {
 			position = h.ensureTarget(call, b, name)
 		}
 		target := &b.targets[position]
-		if err := target.admitItem(call, item); err != nil {
-			item.setError(err)
-			continue
-		}
-		item.target, target.isUsed = position, true
-		target.createsIndex = target.createsIndex || target.hasRole && kind.createsIndex(item)
-		target.lacksRouting = target.lacksRouting || item.routing == ""
-		if target.requiresAlias = target.requiresAlias || item.requiresAlias; item.write.Condition.IsExternal() {
-			target.maxExternalVersion = max(target.maxExternalVersion, item.write.Version)
+		if item.target, item.err = position, target.admitItem(call, item); item.err == nil {
+			target.isUsed, target.createsIndex = true, target.createsIndex || target.HasRole && kind.createsIndex(item)
 		}
 	}
 }
@@ -91,54 +111,33 @@ func (h *handlers) collectTargets(call *rest.Call, b *batch, kind operation) {
 // ensureTarget keeps the first target out of the map, which most requests therefore never touch.
 func (h *handlers) ensureTarget(call *rest.Call, b *batch, name string) (position int) {
 	position, isKnown := b.targetPositions[name]
-	if isKnown || len(b.targets) > 0 && b.targets[0].name == name {
+	if isKnown || len(b.targets) > 0 && b.targets[0].Name == name {
 		return position
 	}
 	if len(b.targets) > 0 {
 		b.targetPositions[name] = len(b.targets)
 	}
 	b.targets = append(b.targets, h.newTarget(call, name))
-	b.aliasVersion = cmp.Or(b.aliasVersion, b.targets[len(b.targets)-1].aliasVersion) // A process's state only advances.
+	b.aliasVersion = cmp.Or(b.aliasVersion, b.targets[len(b.targets)-1].AliasVersion) // A process's state only advances.
 	return len(b.targets) - 1
 }
 
-// newTarget resolves name in this process's state. An alias is resolved before authorization, because grants apply to its index.
-func (h *handlers) newTarget(call *rest.Call, name string) target {
-	t := target{name: name, indexName: name, index: h.catalog.GetOpenIndex(name)}
-	if t.index == nil {
-		if t.index, t.aliasVersion, t.err = h.catalog.ResolveAlias(call, name, call.Route.Role == rest.RoleWrite); t.index != nil {
-			t.indexName = t.index.Name
-		}
-	}
-	t.hasRole = call.IsAllowed(t.indexName)
+func (h *handlers) newTarget(call *rest.Call, name string) (t target) {
+	t.Resolution, t.err = h.catalog.ResolveName(call, name)
 	return t
-}
-
-func (t *target) isAlias() bool {
-	return t.aliasVersion != 0
-}
-
-// hasRefusedItem reports whether the index in this process's state refuses an item before it is sent.
-func (t *target) hasRefusedItem() bool {
-	return t.index != nil && (t.lacksRouting && t.index.Settings.IsRoutingRequired || t.requiresAlias && !t.isAlias() || t.isVersionAhead(t.maxExternalVersion))
-}
-
-// isVersionAhead reports whether the index that an alias resolves to refuses an external version.
-func (t *target) isVersionAhead(version uint64) bool {
-	return version != 0 && t.isAlias() && version > getMaxVersion(t.index)
 }
 
 // admitItem gives item the target's index name, and authorizes it. A refusal does not reveal the index of an alias.
 func (t *target) admitItem(call *rest.Call, item *item) *rest.Error {
-	if item.indexName, item.aliasName = t.indexName, ""; t.isAlias() {
-		item.aliasName = t.name
+	if item.indexName, item.aliasName = t.IndexName, ""; t.IsAlias() {
+		item.aliasName = t.Name
 	}
 	if t.err != nil {
-		return nil // ResolveAlias has authorized its error.
+		return nil // ResolveName has authorized its error.
 	}
-	err := item.authorize(call, t.hasRole)
+	err := item.authorize(call, t.HasRole)
 	if err != nil {
-		item.indexName = t.name
+		item.indexName = t.Name
 	}
 	return err
 }
@@ -149,13 +148,11 @@ func (h *handlers) authorizeWriteURL(call *rest.Call) error {
 	isAllowed := func(indexName string) bool {
 		return call.IsAllowed(indexName) || call.Principal.IsCreationAllowed(indexName, id, false)
 	}
-	if isAllowed(name) || h.catalog.HasAliasIndex(name, isAllowed) {
-		return nil
-	}
-	if call.GetParameter("version_type") == "force" {
+	err := h.catalog.AuthorizeNames(call, func() error { return h.catalog.CheckNameGrant(call, name, isAllowed) })
+	if err != nil && call.GetParameter("version_type") == "force" {
 		call.DescribeChange("first_forced_document", name+"/"+id)
 	}
-	return call.NewForbiddenError(name)
+	return err
 }
 
 // authorizeBulkURL logs its refusal as a change, because the unread body may have forced writes.
@@ -173,7 +170,8 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 		call.DescribeChange("first_forced_document", i.indexName+"/"+i.id)
 	}
 	if i.write.Condition == protocol.ConditionForce && call.Principal != nil && !call.Principal.IsAllowed(rest.RoleAdmin, i.indexName) {
-		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.getRequestedName())
+		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on %s",
+			rest.RoleAdmin, catalog.DescribeGrantTarget(i.getRequestedName(), i.aliasName != ""))
 	}
 	if i.write.IsMerge() {
 		i.authorizeMerge(call)
@@ -183,31 +181,20 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned && !i.write.IsFirstVersion()) {
 		return nil
 	}
-	return call.NewForbiddenError(i.getRequestedName())
+	return catalog.NewForbiddenNameError(call, i.getRequestedName(), i.aliasName != "")
 }
 
-// resolveTargets completes newTarget with the control plane, and reports whether a target must be resolved again.
+// resolveTargets asks the control plane for the names that this process's state lacks, and reports whether one has proved to be an alias.
 func (h *handlers) resolveTargets(call *rest.Call, targets []target, deadline time.Time) (isAliasChanged bool) {
-	var confirmIndices func() error
 	for i := range targets {
 		target := &targets[i]
-		if !target.isUsed || target.err != nil {
+		switch {
+		case !target.isUsed || target.err != nil || target.Index != nil:
 			continue
-		}
-		if target.hasRefusedItem() {
-			// No shard will see such an item, so none would reveal that another index or an alias has taken the name.
-			if confirmIndices == nil {
-				confirmIndices = sync.OnceValue(func() error { return h.catalog.ConfirmIndices(deadline) })
-			}
-			target.confirmationError = confirmIndices()
-			target.index = h.catalog.GetOpenIndex(target.indexName)
-		}
-		if target.isAlias() && (target.index == nil || target.index.IsAliasOutdated(target.aliasVersion)) {
-			target.err = catalog.ErrAliasChanged
-		} else if target.index == nil && target.createsIndex {
-			target.index, target.err = h.catalog.EnsureIndex(target.name, call.GetRequester(), deadline)
-		} else if target.index == nil {
-			target.index, target.err = h.catalog.FindUnresolvedName(target.name, deadline)
+		case target.createsIndex:
+			target.Index, target.err = h.catalog.EnsureIndex(target.Name, call.GetRequester(), deadline)
+		default:
+			target.Index, target.err = h.catalog.FindUnresolvedName(target.Name, deadline)
 		}
 		isAliasChanged = isAliasChanged || errors.Is(target.err, catalog.ErrAliasChanged)
 	}
@@ -219,17 +206,15 @@ func newAliasRequiredError(name string) *rest.Error {
 }
 
 // checkItem returns why an item of the resolved target cannot be sent.
-func (t *target) checkItem(item *item) error {
+func (t *target) checkItem(item *item) *rest.Error {
 	switch {
-	case item.requiresAlias && !t.isAlias() && (t.err == nil || rest.ToError(t.err).Status == http.StatusNotFound):
-		return cmp.Or(t.confirmationError, error(newAliasRequiredError(t.name)))
-	case t.err == nil && t.confirmationError != nil && item.write.Condition.IsExternal() && t.isVersionAhead(item.write.Version):
-		return t.confirmationError
-	case t.err != nil || item.routing != "" || !t.index.Settings.IsRoutingRequired:
-		return t.err
-	case t.confirmationError != nil:
-		return t.confirmationError
+	case item.refusesIndexName() && !t.IsAlias() && (t.err == nil || rest.ToError(t.err).Status == http.StatusNotFound):
+		return newAliasRequiredError(t.Name)
+	case t.err != nil:
+		return rest.ToError(t.err)
+	case item.routing != "" || !t.Index.Settings.IsRoutingRequired:
+		return nil
 	}
-	return rest.NewError(http.StatusBadRequest, "routing_missing_exception", "routing is required for [%s]/[%s]", t.index.Name, item.id).
-		AddDetail("index", t.index.Name).AddDetail("index_uuid", "_na_")
+	return rest.NewError(http.StatusBadRequest, "routing_missing_exception", "routing is required for [%s]/[%s]", t.Index.Name, item.id).
+		AddDetail("index", t.Index.Name).AddDetail("index_uuid", "_na_")
 }

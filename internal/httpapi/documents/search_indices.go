@@ -36,24 +36,18 @@ func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, erro
 // searchIndices searches the indices of this node's state. Unless isListConfirmed, a result that rests
 // on the absence of an index needs a catalog check, which runs beside the reads.
 func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed bool) (searchResult, error) {
-	state, indices, err := h.catalog.ResolveUsableIndices(call)
-	if err == nil {
-		err = authorizeExpansion(call, state, indices)
-	}
-	if err != nil {
-		return searchResult{}, err
-	}
-	if q := s.fieldQuery; q != nil {
-		if err := q.compilePlans(call, state, indices, s); err != nil && !q.hasRefreshedState {
-			// This node may lag behind an acknowledged change of the mappings, or of the cluster version.
-			h.catalog.TryRefreshState()
-			q.hasRefreshedState = true
-			return h.searchIndices(call, s, isListConfirmed)
-		} else if err != nil {
-			return searchResult{}, err
+	var (
+		state   *cluster.State
+		indices []*protocol.Index
+		reads   []shardRead
+	)
+	// This process may lag behind an acknowledged change of an alias, of the mappings or of the cluster version.
+	err := h.catalog.ConfirmRefusal(call, func() (err error) {
+		if state, indices, err = h.catalog.ResolveUsableIndices(call); err == nil {
+			reads, err = h.planSearch(call, s, state, indices)
 		}
-	}
-	reads, err := h.planCallReads(call, s, state, indices)
+		return err
+	})
 	if err != nil {
 		return searchResult{}, err
 	}
@@ -69,6 +63,19 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	}
 	result.indices = indices
 	return result, err
+}
+
+// planSearch authorizes and compiles the search for indices, and returns its reads.
+func (h *handlers) planSearch(call *rest.Call, s *search, state *cluster.State, indices []*protocol.Index) ([]shardRead, error) {
+	if err := authorizeExpansion(call, state, indices); err != nil {
+		return nil, err
+	}
+	if s.fieldQuery != nil {
+		if err := s.fieldQuery.compilePlans(call, state, indices, s); err != nil {
+			return nil, err
+		}
+	}
+	return h.planCallReads(call, s, state, indices)
 }
 
 // authorizeExpansion refuses a search of all indices if a gateway's certificate has excluded one that the user may read.

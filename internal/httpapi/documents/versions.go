@@ -7,6 +7,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 )
 
 // checkVersion refuses a routed write whose version would make later writes conflict until that time.
-func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
+func checkVersion(indexCatalog *catalog.IndexResolver, item *item) *rest.Error {
 	if !item.write.Condition.IsExternal() {
 		return nil
 	}

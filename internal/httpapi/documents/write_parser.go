@@ -128,7 +128,7 @@ func prepareWrite(call *rest.Call, item *item, options *writeOptions, body []byt
 			item.setError(rest.NewError(http.StatusBadRequest, "mapper_parsing_exception", "failed to parse the document: %v", err))
 		}
 	}
-	item.requiresAlias = options.requiresAlias && write.Action != protocol.ActionDelete
+	item.requiresAlias = options.requiresAlias
 	return nil
 }
 

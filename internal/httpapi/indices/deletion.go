@@ -48,5 +48,7 @@ func (h *handlers) handleDelete(call *rest.Call) error {
 				"`syncset status` names the nodes that it waits for", index.Name)
 		}
 	}
-	return call.WriteAcknowledged()
+	// The deletion of an index with aliases raises the catalog version, like any other change of them.
+	isListUnchanged := h.catalog.GetState().GetIndexListVersion() == state.GetIndexListVersion()
+	return call.WriteJSON(map[string]bool{"acknowledged": isListUnchanged || h.catalog.WaitForWitnesses(call.GetDeadline())})
 }

@@ -25,23 +25,10 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 	if err := cmp.Or(catalog.ValidateIndexName(name), call.GetParameterError(), bodyError, definitionError); err != nil {
 		return err
 	}
-	state, err := h.catalog.RefreshAfterDeletion(name, call.GetDeadline())
+	isAcknowledged, err := h.createIndex(call, name, definition)
 	if err != nil {
 		return err
 	}
-	if err := catalog.AuthorizeAliases(call, state, &protocol.Index{Name: name, Aliases: definition.Aliases}); err != nil && state.Indices[name] == nil {
-		return err
-	}
-	err = h.catalog.CreateIndex(state, name, definition, call.GetRequester(), call.GetDeadline())
-	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
-		if !h.catalog.FenceAliases(catalog.ListAliasNames(definition.Aliases), call.GetDeadline()) {
-			return catalog.NewPendingFenceError(err)
-		}
-		return rest.ToError(err).AddDetail("index", name).AddDetail("index_uuid", h.catalog.GetState().Indices[name].GetUuid())
-	} else if err != nil {
-		return err
-	}
-	isAcknowledged := h.catalog.FenceAliases(append(catalog.ListAliasNames(h.catalog.GetOpenIndex(name).GetAliases()), name), call.GetDeadline())
 	_, areShardsActive := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
 		index := state.Indices[name]
 		if index == nil || requestedCount == 0 {
@@ -60,6 +47,38 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 		ShardsAcknowledged bool   `json:"shards_acknowledged"`
 		Index              string `json:"index"`
 	}{isAcknowledged, isAcknowledged && areShardsActive && h.catalog.GetOpenIndex(name) != nil, name})
+}
+
+// createIndex authorizes each attempt in the state on which it is conditional. If the index exists, the request may repeat
+// one that has timed out, so its refusal follows the same wait as an acknowledgement.
+func (h *handlers) createIndex(call *rest.Call, name string, definition catalog.Definition) (isAcknowledged bool, err error) {
+	if _, err := h.catalog.RefreshAfterDeletion(name, call.GetDeadline()); err != nil {
+		return false, err
+	}
+	var request *protocol.AdminRequest
+	err = h.catalog.RepeatAfterConflicts(call, func(state *cluster.State) (_ *protocol.AdminRequest, err error) {
+		if state.Indices[name] == nil { // Otherwise BuildCreation refuses.
+			if err := catalog.AuthorizeAliases(call, state, &protocol.Index{Name: name, Aliases: definition.Aliases}); err != nil {
+				return nil, err
+			}
+		}
+		request, err = catalog.BuildCreation(state, name, definition)
+		return request, err
+	})
+	isExisting := catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS)
+	if err != nil && !isExisting {
+		return false, err
+	}
+	aliases := catalog.ListAliasNames(request.GetCreateIndex().GetAliases())
+	isAcknowledged = h.catalog.FenceAliases(append(aliases, name), call.GetDeadline()) && (len(aliases) == 0 || h.catalog.WaitForWitnesses(call.GetDeadline()))
+	switch {
+	case !isExisting:
+		return isAcknowledged, nil
+	case !isAcknowledged:
+		return false, catalog.NewPendingFenceError(err)
+	default:
+		return false, rest.ToError(err).AddDetail("index", name).AddDetail("index_uuid", h.catalog.GetState().Indices[name].GetUuid())
+	}
 }
 
 // expandCurrentIndices expands the call's index expression in the control plane's current state.
