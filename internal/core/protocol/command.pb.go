@@ -448,102 +448,6 @@ func (*Change_AdvanceRetentionClockNs) isChange_Operation() {}
 
 func (*Change_RecordStamps) isChange_Operation() {}
 
-type NodeStamps struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamps        []*NodeStamp           `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeStamps) Reset() {
-	*x = NodeStamps{}
-	mi := &file_command_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeStamps) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeStamps) ProtoMessage() {}
-
-func (x *NodeStamps) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeStamps.ProtoReflect.Descriptor instead.
-func (*NodeStamps) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *NodeStamps) GetStamps() []*NodeStamp {
-	if x != nil {
-		return x.Stamps
-	}
-	return nil
-}
-
-type NodeStamp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Stamp         *DiskStamp             `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeStamp) Reset() {
-	*x = NodeStamp{}
-	mi := &file_command_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeStamp) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeStamp) ProtoMessage() {}
-
-func (x *NodeStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeStamp.ProtoReflect.Descriptor instead.
-func (*NodeStamp) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *NodeStamp) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *NodeStamp) GetStamp() *DiskStamp {
-	if x != nil {
-		return x.Stamp
-	}
-	return nil
-}
-
 // VersionChange is conditional on every node supporting version.
 type VersionChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +460,7 @@ type VersionChange struct {
 
 func (x *VersionChange) Reset() {
 	*x = VersionChange{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +472,7 @@ func (x *VersionChange) String() string {
 func (*VersionChange) ProtoMessage() {}
 
 func (x *VersionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +485,7 @@ func (x *VersionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionChange.ProtoReflect.Descriptor instead.
 func (*VersionChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionChange) GetVersion() uint32 {
@@ -610,7 +514,7 @@ type DeletionProgress struct {
 
 func (x *DeletionProgress) Reset() {
 	*x = DeletionProgress{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +526,7 @@ func (x *DeletionProgress) String() string {
 func (*DeletionProgress) ProtoMessage() {}
 
 func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +539,7 @@ func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
 func (*DeletionProgress) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeletionProgress) GetIndexUuid() string {
@@ -666,7 +570,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +582,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +595,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Liveness) GetNodeId() uint64 {
@@ -735,7 +639,7 @@ type SlownessChange struct {
 
 func (x *SlownessChange) Reset() {
 	*x = SlownessChange{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +651,7 @@ func (x *SlownessChange) String() string {
 func (*SlownessChange) ProtoMessage() {}
 
 func (x *SlownessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +664,7 @@ func (x *SlownessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlownessChange.ProtoReflect.Descriptor instead.
 func (*SlownessChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlownessChange) GetNodeId() uint64 {
@@ -799,7 +703,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +715,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +728,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Promotion) GetShardId() uint64 {
@@ -882,7 +786,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +798,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +811,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Placement) GetShardId() uint64 {
@@ -988,7 +892,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +904,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +917,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeResult) GetError() AdminError {
@@ -1057,7 +961,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +973,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +986,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdminOutcome) GetRequestId() uint64 {
@@ -1158,7 +1062,7 @@ type StateDelta struct {
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1074,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1087,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -1441,7 +1345,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1357,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1370,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Setting) GetName() string {
@@ -1513,13 +1417,7 @@ const file_command_proto_rawDesc = "" +
 	"\fset_slowness\x18\x1a \x01(\v2\x17.syncset.SlownessChangeH\x00R\vsetSlowness\x12=\n" +
 	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNs\x12;\n" +
 	"\rrecord_stamps\x18\xbe\x01 \x01(\v2\x13.syncset.NodeStampsH\x00R\frecordStampsB\v\n" +
-	"\toperation\"8\n" +
-	"\n" +
-	"NodeStamps\x12*\n" +
-	"\x06stamps\x18\x01 \x03(\v2\x12.syncset.NodeStampR\x06stamps\"N\n" +
-	"\tNodeStamp\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12(\n" +
-	"\x05stamp\x18\x02 \x01(\v2\x12.syncset.DiskStampR\x05stamp\"P\n" +
+	"\toperation\"P\n" +
 	"\rVersionChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eis_preparation\x18\x02 \x01(\bR\risPreparation\"[\n" +
@@ -1619,81 +1517,77 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: syncset.Command
 	(*Change)(nil),           // 1: syncset.Change
-	(*NodeStamps)(nil),       // 2: syncset.NodeStamps
-	(*NodeStamp)(nil),        // 3: syncset.NodeStamp
-	(*VersionChange)(nil),    // 4: syncset.VersionChange
-	(*DeletionProgress)(nil), // 5: syncset.DeletionProgress
-	(*Liveness)(nil),         // 6: syncset.Liveness
-	(*SlownessChange)(nil),   // 7: syncset.SlownessChange
-	(*Promotion)(nil),        // 8: syncset.Promotion
-	(*Placement)(nil),        // 9: syncset.Placement
-	(*ChangeResult)(nil),     // 10: syncset.ChangeResult
-	(*AdminOutcome)(nil),     // 11: syncset.AdminOutcome
-	(*StateDelta)(nil),       // 12: syncset.StateDelta
-	(*Setting)(nil),          // 13: syncset.Setting
-	(*Node)(nil),             // 14: syncset.Node
-	(*ShardChange)(nil),      // 15: syncset.ShardChange
-	(*DamageReport)(nil),     // 16: syncset.DamageReport
-	(*AdminRequest)(nil),     // 17: syncset.AdminRequest
-	(*WitnessLayout)(nil),    // 18: syncset.WitnessLayout
-	(*Restoration)(nil),      // 19: syncset.Restoration
-	(*DiskStamp)(nil),        // 20: syncset.DiskStamp
-	(*Slowness)(nil),         // 21: syncset.Slowness
-	(*SealReply)(nil),        // 22: syncset.SealReply
-	(*Departure)(nil),        // 23: syncset.Departure
-	(AdminError)(0),          // 24: syncset.AdminError
-	(*Index)(nil),            // 25: syncset.Index
-	(*Shard)(nil),            // 26: syncset.Shard
-	(*Template)(nil),         // 27: syncset.Template
-	(*User)(nil),             // 28: syncset.User
-	(*Leadership)(nil),       // 29: syncset.Leadership
-	(*IdentifierGap)(nil),    // 30: syncset.IdentifierGap
-	(*Repository)(nil),       // 31: syncset.Repository
+	(*VersionChange)(nil),    // 2: syncset.VersionChange
+	(*DeletionProgress)(nil), // 3: syncset.DeletionProgress
+	(*Liveness)(nil),         // 4: syncset.Liveness
+	(*SlownessChange)(nil),   // 5: syncset.SlownessChange
+	(*Promotion)(nil),        // 6: syncset.Promotion
+	(*Placement)(nil),        // 7: syncset.Placement
+	(*ChangeResult)(nil),     // 8: syncset.ChangeResult
+	(*AdminOutcome)(nil),     // 9: syncset.AdminOutcome
+	(*StateDelta)(nil),       // 10: syncset.StateDelta
+	(*Setting)(nil),          // 11: syncset.Setting
+	(*Node)(nil),             // 12: syncset.Node
+	(*ShardChange)(nil),      // 13: syncset.ShardChange
+	(*DamageReport)(nil),     // 14: syncset.DamageReport
+	(*AdminRequest)(nil),     // 15: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 16: syncset.WitnessLayout
+	(*Restoration)(nil),      // 17: syncset.Restoration
+	(*NodeStamps)(nil),       // 18: syncset.NodeStamps
+	(*Slowness)(nil),         // 19: syncset.Slowness
+	(*SealReply)(nil),        // 20: syncset.SealReply
+	(*Departure)(nil),        // 21: syncset.Departure
+	(AdminError)(0),          // 22: syncset.AdminError
+	(*Index)(nil),            // 23: syncset.Index
+	(*Shard)(nil),            // 24: syncset.Shard
+	(*Template)(nil),         // 25: syncset.Template
+	(*User)(nil),             // 26: syncset.User
+	(*Leadership)(nil),       // 27: syncset.Leadership
+	(*IdentifierGap)(nil),    // 28: syncset.IdentifierGap
+	(*Repository)(nil),       // 29: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	14, // 1: syncset.Change.register_node:type_name -> syncset.Node
-	6,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	15, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
-	8,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
-	9,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	16, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	17, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
-	5,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
-	18, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
-	4,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
-	19, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
-	7,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
-	2,  // 13: syncset.Change.record_stamps:type_name -> syncset.NodeStamps
-	3,  // 14: syncset.NodeStamps.stamps:type_name -> syncset.NodeStamp
-	20, // 15: syncset.NodeStamp.stamp:type_name -> syncset.DiskStamp
-	21, // 16: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
-	22, // 17: syncset.Promotion.replies:type_name -> syncset.SealReply
-	23, // 18: syncset.Placement.departure:type_name -> syncset.Departure
-	24, // 19: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	10, // 20: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	14, // 21: syncset.StateDelta.nodes:type_name -> syncset.Node
-	25, // 22: syncset.StateDelta.indices:type_name -> syncset.Index
-	26, // 23: syncset.StateDelta.shards:type_name -> syncset.Shard
-	27, // 24: syncset.StateDelta.templates:type_name -> syncset.Template
-	28, // 25: syncset.StateDelta.users:type_name -> syncset.User
-	28, // 26: syncset.StateDelta.user_tombstones:type_name -> syncset.User
-	13, // 27: syncset.StateDelta.settings:type_name -> syncset.Setting
-	11, // 28: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	29, // 29: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
-	18, // 30: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	30, // 31: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	31, // 32: syncset.StateDelta.repositories:type_name -> syncset.Repository
-	2,  // 33: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	12, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	4,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
+	13, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	6,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
+	7,  // 5: syncset.Change.place:type_name -> syncset.Placement
+	14, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	15, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	3,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
+	16, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	2,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
+	17, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
+	5,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
+	18, // 13: syncset.Change.record_stamps:type_name -> syncset.NodeStamps
+	19, // 14: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
+	20, // 15: syncset.Promotion.replies:type_name -> syncset.SealReply
+	21, // 16: syncset.Placement.departure:type_name -> syncset.Departure
+	22, // 17: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	8,  // 18: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	12, // 19: syncset.StateDelta.nodes:type_name -> syncset.Node
+	23, // 20: syncset.StateDelta.indices:type_name -> syncset.Index
+	24, // 21: syncset.StateDelta.shards:type_name -> syncset.Shard
+	25, // 22: syncset.StateDelta.templates:type_name -> syncset.Template
+	26, // 23: syncset.StateDelta.users:type_name -> syncset.User
+	26, // 24: syncset.StateDelta.user_tombstones:type_name -> syncset.User
+	11, // 25: syncset.StateDelta.settings:type_name -> syncset.Setting
+	9,  // 26: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	27, // 27: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
+	16, // 28: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	28, // 29: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	29, // 30: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	18, // 31: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1732,7 +1626,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,8 +25,10 @@ const (
 type RecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The registration that the node's next session will use.
-	Node          *Node         `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Copies        []*CopyReport `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	Node   *Node         `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Copies []*CopyReport `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The last ControllerMessage.peer_stamps.
+	PeerStamps    *NodeStamps `protobuf:"bytes,3,opt,name=peer_stamps,json=peerStamps,proto3" json:"peer_stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *RecoveryReport) GetNode() *Node {
 func (x *RecoveryReport) GetCopies() []*CopyReport {
 	if x != nil {
 		return x.Copies
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetPeerStamps() *NodeStamps {
+	if x != nil {
+		return x.PeerStamps
 	}
 	return nil
 }
@@ -344,10 +353,12 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\asyncset\x1a\vstate.proto\"`\n" +
+	"\x0erecovery.proto\x12\asyncset\x1a\vstate.proto\"\x96\x01\n" +
 	"\x0eRecoveryReport\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12+\n" +
-	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xd8\x03\n" +
+	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\x124\n" +
+	"\vpeer_stamps\x18\x03 \x01(\v2\x13.syncset.NodeStampsR\n" +
+	"peerStamps\"\xd8\x03\n" +
 	"\n" +
 	"CopyReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
@@ -395,16 +406,18 @@ var file_recovery_proto_goTypes = []any{
 	(*TermStart)(nil),      // 2: syncset.TermStart
 	(*IdentifierGap)(nil),  // 3: syncset.IdentifierGap
 	(*Node)(nil),           // 4: syncset.Node
+	(*NodeStamps)(nil),     // 5: syncset.NodeStamps
 }
 var file_recovery_proto_depIdxs = []int32{
 	4, // 0: syncset.RecoveryReport.node:type_name -> syncset.Node
 	1, // 1: syncset.RecoveryReport.copies:type_name -> syncset.CopyReport
-	2, // 2: syncset.CopyReport.term_starts:type_name -> syncset.TermStart
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: syncset.RecoveryReport.peer_stamps:type_name -> syncset.NodeStamps
+	2, // 3: syncset.CopyReport.term_starts:type_name -> syncset.TermStart
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -996,8 +996,10 @@ type ControllerMessage struct {
 	SuspectedNodeId uint64 `protobuf:"varint,40,opt,name=suspected_node_id,json=suspectedNodeId,proto3" json:"suspected_node_id,omitempty"`
 	// Answers a DiskReport while any disk is full, so that a refused write can name the cause.
 	FullDiskNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=full_disk_node_ids,json=fullDiskNodeIds,proto3" json:"full_disk_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest stamps of some other nodes, which the receiver saves for `syncset recover-cluster`.
+	PeerStamps    *NodeStamps `protobuf:"bytes,41,opt,name=peer_stamps,json=peerStamps,proto3" json:"peer_stamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
@@ -1089,6 +1091,13 @@ func (x *ControllerMessage) GetSuspectedNodeId() uint64 {
 func (x *ControllerMessage) GetFullDiskNodeIds() []uint64 {
 	if x != nil {
 		return x.FullDiskNodeIds
+	}
+	return nil
+}
+
+func (x *ControllerMessage) GetPeerStamps() *NodeStamps {
+	if x != nil {
+		return x.PeerStamps
 	}
 	return nil
 }
@@ -1306,7 +1315,7 @@ const file_session_proto_rawDesc = "" +
 	"diskReport\x12=\n" +
 	"\x0elatency_report\x18\x16 \x01(\v2\x16.syncset.LatencyReportR\rlatencyReport\x12;\n" +
 	"\x1aretention_tick_interval_ns\x18z \x01(\x03R\x17retentionTickIntervalNs\x12'\n" +
-	"\x0fsilent_node_ids\x18\xae\x03 \x03(\x04R\rsilentNodeIds\"\xa4\x03\n" +
+	"\x0fsilent_node_ids\x18\xae\x03 \x03(\x04R\rsilentNodeIds\"\xda\x03\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
@@ -1317,7 +1326,9 @@ const file_session_proto_rawDesc = "" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
 	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xa8\x03\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\x124\n" +
+	"\vpeer_stamps\x18) \x01(\v2\x13.syncset.NodeStampsR\n" +
+	"peerStamps\"\xa8\x03\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -1364,7 +1375,8 @@ var file_session_proto_goTypes = []any{
 	(*ControllerMessage)(nil), // 13: syncset.ControllerMessage
 	(*NodeHealth)(nil),        // 14: syncset.NodeHealth
 	nil,                       // 15: syncset.DiskReport.CopySizesEntry
-	(*DiskStamp)(nil),         // 16: syncset.DiskStamp
+	(*NodeStamps)(nil),        // 16: syncset.NodeStamps
+	(*DiskStamp)(nil),         // 17: syncset.DiskStamp
 }
 var file_session_proto_depIdxs = []int32{
 	1,  // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
@@ -1382,12 +1394,13 @@ var file_session_proto_depIdxs = []int32{
 	7,  // 12: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
 	10, // 13: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
 	2,  // 14: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	16, // 15: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 15: syncset.ControllerMessage.peer_stamps:type_name -> syncset.NodeStamps
+	17, // 16: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
