@@ -29,7 +29,7 @@ func newSupersededError(item *item) *rest.Error {
 	}
 	err := item.newShardError(http.StatusConflict, SupersededErrorType, "[%s]: the stored document or tombstone is not below [%s]", item.id, SeqNoLimitParameter)
 	if seqNo := item.writeResult.SeqNo; seqNo != 0 { // A retry after a failover may know only the outcome.
-		err.AddDetail("seq_no", strconv.FormatUint(seqNo-protocol.FirstWriteSeqNo, 10))
+		return err.AddDetail("seq_no", strconv.FormatUint(seqNo-protocol.FirstWriteSeqNo, 10))
 	}
 	return err
 }
