@@ -42,8 +42,7 @@ func (c *definitionCache) resolveState(state *cluster.State) *resolvedState {
 			continue
 		}
 		// The setting was validated against these mappings. Without definitions, a query is refused.
-		mappings, _ := mapping.Parse(gjson.ParseBytes(index.Settings.Mappings))
-		next.indices[index], _ = postings.ParseSetting(text, mappings)
+		next.indices[index], _ = postings.ParseSetting(text, mapping.View(gjson.ParseBytes(index.Settings.Mappings)))
 	}
 	c.latest.Store(next)
 	return next

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/protocol"
@@ -54,14 +53,12 @@ func (d *Definition) validateIndexedFields() error {
 	return nil
 }
 
-var parsedIndexedFields, _ = lru.New[*protocol.IndexSettings, postings.Definitions](parsedMappingsCacheSize)
+var parsedIndexedFields settingsCache[postings.Definitions]
 
 // GetIndexedFields returns the secondary indexes of index.
 func GetIndexedFields(index *protocol.Index) postings.Definitions {
-	definitions, isCached := parsedIndexedFields.Get(index.Settings)
-	if !isCached {
-		definitions, _ = postings.ParseSetting(index.Settings.OtherSettings[SettingIndexedFields], GetMappings(index)) // Resolve has validated it.
-		parsedIndexedFields.Add(index.Settings, definitions)
-	}
-	return definitions
+	return parsedIndexedFields.getValue(index, func(index *protocol.Index) postings.Definitions {
+		definitions, _ := postings.ParseSetting(index.Settings.OtherSettings[SettingIndexedFields], GetMappings(index)) // Resolve has validated it.
+		return definitions
+	})
 }

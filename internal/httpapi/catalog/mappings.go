@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/protocol"
@@ -68,24 +67,13 @@ func validateObjectMapping(object gjson.Result, isRoot bool) error {
 	return nil
 }
 
-const parsedMappingsCacheSize = 256
-
-var parsedMappings, _ = lru.New[*protocol.IndexSettings, *mapping.Mappings](parsedMappingsCacheSize)
-
-// GetMappings returns the fields of index, including the invalid ones that an earlier release stored.
+// GetMappings returns a mapping.View of the fields of index, including the invalid ones that an earlier release stored.
 func GetMappings(index *protocol.Index) *mapping.Mappings {
-	parsed, isCached := parsedMappings.Get(index.Settings)
-	if !isCached {
-		parsed, _ = mapping.Parse(jsonvalue.View(index.Settings.Mappings))
-		parsedMappings.Add(index.Settings, parsed)
-	}
-	return parsed
+	return mapping.View(jsonvalue.View(index.Settings.Mappings))
 }
 
-const sourceFilterCacheSize = 1024
-
-// sourceFilters holds nil for mappings that exclude nothing. lru.New fails only for a size below 1.
-var sourceFilters, _ = lru.New[*protocol.IndexSettings, *jsonvalue.Filter](sourceFilterCacheSize)
+// sourceFilters holds nil for mappings that exclude nothing.
+var sourceFilters settingsCache[*jsonvalue.Filter]
 
 // FilterStoredSource removes what the index's _source mapping excludes. The first release accepted
 // that mapping and stored whole documents, so every response with a source must pass through here.
@@ -93,11 +81,7 @@ func FilterStoredSource(call *rest.Call, index *protocol.Index, source []byte) [
 	if len(index.Settings.Mappings) == 0 || len(source) == 0 {
 		return source
 	}
-	filter, isCached := sourceFilters.Peek(index.Settings)
-	if !isCached {
-		filter = newStoredSourceFilter(index)
-		sourceFilters.Add(index.Settings, filter)
-	}
+	filter := sourceFilters.getValue(index, newStoredSourceFilter)
 	if filter == nil {
 		return source
 	}

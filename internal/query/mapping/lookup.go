@@ -3,7 +3,6 @@ package mapping
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -38,13 +37,16 @@ func (m *Mappings) FindField(name string) (Field, error) {
 			return Field{}, fmt.Errorf("field [%s] is inside [%s], which is not an enabled field of type [object]", name, parent.getPath())
 		}
 	}
-	if slices.Contains(m.copyTargets, source.getPath()) {
+	if isCopyTarget(m.unparsed, 0, source.getPath()) {
 		return Field{}, fmt.Errorf("field [%s] is the target of [copy_to], which is not supported by syncset", name)
 	}
 	return Field{Type: field.fieldType, SourcePath: source.getPath(), Definition: gjson.Parse(field.definition)}, nil
 }
 
 func (m *Mappings) findNode(name string) (field *node) {
+	if m.nodes == nil {
+		m = m.parsePath(name)
+	}
 	for segment := range strings.SplitSeq(name, ".") {
 		if field = m.nodes[nodeKey{field, segment}]; field == nil {
 			return nil

@@ -33,8 +33,9 @@ var knownTypes = strings.Fields(`alias binary boolean byte completion constant_k
 type Mappings struct {
 	nodes map[nodeKey]*node
 	// ordered has every parent before its children.
-	ordered     []*node
-	copyTargets []string
+	ordered []*node
+	// unparsed has the top-level properties. A View has nothing else.
+	unparsed gjson.Result
 }
 
 type nodeKey struct {
@@ -60,14 +61,16 @@ func (n *node) getPath() string {
 // Parse returns the fields of mappings, and the first problem for which OpenSearch would refuse them. The result
 // is usable despite an error, because earlier releases stored any definition.
 func Parse(mappings gjson.Result) (*Mappings, error) {
-	p := parser{Mappings: &Mappings{nodes: map[nodeKey]*node{}}}
-	p.addFields(nil, 0, mappings.Get("properties"), false)
+	p := parser{Mappings: &Mappings{nodes: map[nodeKey]*node{}, unparsed: mappings.Get("properties")}}
+	p.addFields(nil, 0, p.unparsed, false)
 	return p.Mappings, p.err
 }
 
 type parser struct {
 	*Mappings
-	err error
+	// selectedPath, unless nil, has the segments of the only name whose nodes are added.
+	selectedPath []string
+	err          error
 }
 
 func (p *parser) reportProblem(field *node, format string, arguments ...any) {
@@ -89,14 +92,18 @@ func (p *parser) addFields(parent *node, depth int, fields gjson.Result, areMult
 			p.reportProblem(&node{nodeKey: nodeKey{parent, name.Str}}, "has %d levels, expected at most %d", fieldDepth, maxPathDepth)
 			continue
 		}
+		selectedCount := p.countSelectedSegments(depth, name.Str)
+		if selectedCount == 0 {
+			continue
+		}
 		field, segments := parent, strings.Split(name.Str, ".")
-		for _, segment := range segments[:len(segments)-1] {
+		for _, segment := range segments[:min(selectedCount, len(segments)-1)] {
 			field = p.addNode(node{nodeKey: nodeKey{field, segment}, fieldType: typeObject})
 		}
-		field = p.addNode(node{nodeKey{field, segments[len(segments)-1]}, getType(definition), definition.Raw, areMultiFields})
-		for _, target := range definition.Get("copy_to").Array() {
-			p.copyTargets = append(p.copyTargets, target.Str)
+		if selectedCount < len(segments) {
+			continue
 		}
+		field = p.addNode(node{nodeKey{field, segments[len(segments)-1]}, getType(definition), definition.Raw, areMultiFields})
 		if isContainer(field.fieldType) {
 			p.addFields(field, fieldDepth, definition.Get("properties"), false)
 		} else {
