@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"syncset/internal/background"
 	"syncset/internal/core/protocol"
@@ -31,6 +33,8 @@ type IndexedQuery struct {
 	OmittedShardNumbers []uint32
 	// IsBounded makes it end with ErrNeedsScan instead of taking long.
 	IsBounded bool
+	// Deadline, unless zero, makes it end with ErrQueryExpired.
+	Deadline time.Time
 }
 
 // indexedSearch executes an IndexedQuery. It is the query.PostingSource of one run or segment after another.
@@ -40,6 +44,7 @@ type indexedSearch struct {
 	collector *query.IndexCollector
 	cursor    table.Cursor
 	job       *background.Job
+	isExpired *atomic.Bool
 	// definitions and scans are those of the first copy.
 	definitions postings.Definitions
 	scans       []*query.IndexScan
@@ -91,14 +96,18 @@ func (e *Engine) GetShard(copyID protocol.CopyID) protocol.ShardID {
 
 // ExecuteIndexedQuery reads each copy at one applied position, and merges their results. It yields like background work.
 func (e *Engine) ExecuteIndexedQuery(q *IndexedQuery) (protocol.ReadResult, error) {
+	return executeUntil(q.Deadline, func(isExpired *atomic.Bool) (protocol.ReadResult, error) { return e.executeIndexedQuery(q, isExpired) })
+}
+
+func (e *Engine) executeIndexedQuery(q *IndexedQuery, isExpired *atomic.Bool) (protocol.ReadResult, error) {
 	job := background.StartJob(e.lifetime, background.PriorityNormal, nil)
 	defer job.Finish()
-	s := e.newIndexedSearch(q, job)
+	s := e.newIndexedSearch(q, job, isExpired)
 	var isFilled bool
 	var err error
 	if scrollName := s.getScrollName(); scrollName != "" {
 		if isFilled, err = s.readScrollPage(scrollName); !isFilled {
-			s = e.newIndexedSearch(q, job)
+			s = e.newIndexedSearch(q, job, isExpired)
 		}
 	}
 	if !isFilled && err == nil {
@@ -115,13 +124,14 @@ func (e *Engine) ExecuteIndexedQuery(q *IndexedQuery) (protocol.ReadResult, erro
 	return s.collector.BuildResult(), nil
 }
 
-func (e *Engine) newIndexedSearch(q *IndexedQuery, job *background.Job) *indexedSearch {
+func (e *Engine) newIndexedSearch(q *IndexedQuery, job *background.Job, isExpired *atomic.Bool) *indexedSearch {
 	maxWork := query.MaxWork
 	if q.IsBounded {
 		maxWork = min(boundedIndexedQueryFactor*e.options.maxBoundedSearchSize+boundedCopyWork*len(q.Copies), maxWork-1)
 	}
-	s := &indexedSearch{IndexedQuery: q, engine: e, job: job, collector: query.NewIndexCollector(q.Read.Query.Encoded, int(q.Read.Limit), maxWork)}
+	s := &indexedSearch{IndexedQuery: q, engine: e, job: job, isExpired: isExpired, collector: query.NewIndexCollector(q.Read.Query.Encoded, int(q.Read.Limit), maxWork)}
 	s.collector.OmittedShardNumbers, s.collector.Pace = q.OmittedShardNumbers, job.AddRecord
+	s.collector.SetCancellation(isExpired)
 	if e.options.GetDefinitions != nil {
 		s.definitions, _ = e.options.GetDefinitions(e.GetShard(q.Copies[0]))
 	}

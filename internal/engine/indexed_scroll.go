@@ -97,7 +97,7 @@ func (s *indexedSearch) scanAhead() (*lookahead, error) {
 	for _, count := range lookaheadCounts {
 		read, wide := *s.Read, *s.IndexedQuery
 		read.Limit, read.OmitsSource, wide.Read = uint32(count), true, &read
-		scan := s.engine.newIndexedSearch(&wide, s.job)
+		scan := s.engine.newIndexedSearch(&wide, s.job, s.isExpired)
 		if err := scan.searchCopies(); err != nil {
 			return nil, err
 		}

@@ -138,6 +138,7 @@ func (r *indexedReader) executeNextRead(stage *indexedStage) {
 	}
 	result, err := r.engine.ExecuteIndexedQuery(&engine.IndexedQuery{
 		Read: read.Read, Copies: read.Scope.Copies, OmittedShardNumbers: read.Scope.OmittedShardNumbers, IsBounded: stage == &r.small,
+		Deadline: getQueryDeadline(read),
 	})
 	if stage == &r.small && errors.Is(err, engine.ErrNeedsScan) {
 		r.large.submitRead(read)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
@@ -14,14 +15,25 @@ const (
 	maxLargeQueryWorkers = 1
 )
 
+// setQueryDeadline starts the timeout of a query when its job is first started.
+func setQueryDeadline(job *replication.ReadJob) {
+	if plan := job.Read.Query; plan != nil && plan.TimeoutMs != 0 && job.QueryDeadline == 0 {
+		job.QueryDeadline = time.Since(processStartTime) + time.Duration(plan.TimeoutMs)*time.Millisecond
+	}
+}
+
+// getQueryDeadline returns the zero time for a query without a timeout.
+func getQueryDeadline(job *replication.ReadJob) time.Time {
+	if job.QueryDeadline == 0 {
+		return time.Time{}
+	}
+	return processStartTime.Add(job.QueryDeadline)
+}
+
 // executeQuery gives a small query its result at once. A large one comes back as a scan, and then waits only for other large ones.
 func (p *workerPool) executeQuery(job replication.Job) (isDone bool) {
 	readJob := job.(*replication.ReadJob)
-	read := p.engine.ReadBounded
-	if readJob.IsScan {
-		read = p.engine.Read
-	}
-	result, err := read(readJob.Copy, readJob.Read)
+	result, err := p.engine.ExecuteQuery(readJob.Copy, readJob.Read, !readJob.IsScan, getQueryDeadline(readJob))
 	p.finishQuery(readJob, result, err)
 	return true
 }

@@ -116,6 +116,7 @@ func (s *storage) StartLookup(job *replication.LookupJob) {
 }
 
 func (s *storage) StartRead(job *replication.ReadJob) {
+	setQueryDeadline(job)
 	switch {
 	case job.Read.Query != nil && job.Read.Routing == "":
 		s.indexedReader.startRead(job)

@@ -138,7 +138,7 @@ func (q *Query) AssumeListedRouting() {
 	var removeConditions func(filter *plan.Filter)
 	removeConditions = func(filter *plan.Filter) {
 		condition := filter.GetCondition()
-		if condition != nil && q.fields[condition.Field].Type == plan.FieldType_FIELD_TYPE_ROUTING && listSingleValues(condition.Ranges) != nil {
+		if condition != nil && q.fields[condition.Field].Type == plan.FieldType_FIELD_TYPE_ROUTING && hasOnlySingleValues(condition.Ranges) {
 			filter.Condition = nil
 		}
 		for _, clause := range filter.GetMust() {
@@ -150,11 +150,11 @@ func (q *Query) AssumeListedRouting() {
 
 // listSingleValues returns nil unless each range has one value.
 func listSingleValues(ranges []*plan.Range) []string {
+	if !hasOnlySingleValues(ranges) {
+		return nil
+	}
 	values := make([]string, 0, len(ranges))
 	for _, valueRange := range ranges {
-		if string(valueRange.End) != string(valueRange.Start)+"\x00" {
-			return nil
-		}
 		values = append(values, string(valueRange.Start))
 	}
 	return values

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/core/protocol"
 	"syncset/internal/query/fields"
 	"syncset/internal/query/plan"
@@ -63,9 +66,9 @@ type IndexCollector struct {
 	visitedSeqNos map[uint64]bool
 	posting       postings.Posting
 	// bounds has the values of an ordered scan that can give a hit. boundsKey is the worst hit that it reflects.
-	bounds                    componentRange
-	boundsKey                 []byte
-	start, end, limit, values []byte
+	bounds                            componentRange
+	boundsKey                         []byte
+	prefix, start, end, limit, values []byte
 }
 
 // NewIndexCollector returns an IndexCollector for the best hitCount hits, which stops after maxWork.
@@ -126,7 +129,7 @@ func (c *IndexCollector) chargeWork(work int) bool {
 	if c.err != nil {
 		return false
 	}
-	if c.evaluator.RemainingWork -= work; c.evaluator.RemainingWork < 0 {
+	if c.evaluator.RemainingWork -= work; c.evaluator.RemainingWork < 0 || c.IsCanceled() {
 		c.err = fields.ErrWorkExhausted
 	} else if done := c.pacedWork - c.evaluator.RemainingWork; done >= paceWork && c.Pace != nil && c.readError == nil {
 		c.pacedWork, c.readError = c.evaluator.RemainingWork, c.Pace(done)
@@ -164,13 +167,13 @@ func (c *IndexCollector) AddSource(scan *IndexScan, source PostingSource) error 
 		case isLast:
 			selected = selected.intersect(componentRange{summary.MinLast, c.limit})
 		}
-		for j := 0; j < len(scan.prefixes) && !c.narrowRange(selected, isOrdered).isEmpty() && c.chargeWork(filterProbeWork); j++ {
+		for j := 0; j < scan.prefixCount && !c.narrowRange(selected, isOrdered).isEmpty() && c.chargeWork(filterProbeWork+len(c.prefix)); j++ {
 			mayMatch := true
-			if scan.equalityCount > 0 {
-				mayMatch, c.readError = source.MayHavePrefix(postings.GetFilterKey(scan.prefixes[j]))
+			if c.prefix = scan.appendPrefix(c.prefix[:0], j); scan.equalityCount > 0 {
+				mayMatch, c.readError = source.MayHavePrefix(postings.GetFilterKey(c.prefix))
 			}
 			if mayMatch && c.readError == nil {
-				c.scanRange(scan.prefixes[j], selected, isOrdered)
+				c.scanRange(c.prefix, selected, isOrdered)
 			}
 		}
 	}
@@ -195,10 +198,10 @@ func (c *IndexCollector) updateBounds() {
 		lowest, highest = highest, lowest
 	}
 	if c.bounds, c.boundsKey = valuesRange, c.top.worstKey; lowest != nil {
-		c.bounds.start = fields.AppendComponent(nil, lowest, false)
+		c.bounds.start = encodeBound(lowest)
 	}
 	if highest != nil {
-		c.bounds.end = fields.AppendKeyLimit(fields.AppendComponent(nil, highest, false))
+		c.bounds.end = fields.AppendKeyLimit(encodeBound(highest))
 	}
 }
 
@@ -285,9 +288,16 @@ func (c *IndexCollector) setValues() {
 
 // DecodeScope returns the other_shard_numbers and the rank of a plan, or nothing if that is malformed.
 func DecodeScope(encodedPlan []byte) (otherShardNumbers []uint32, rank uint64) {
+	// Many reads can wait at once, so their filters stay encoded.
+	const otherShardNumbersField, rankField = 230, 355
 	var decoded plan.Plan
-	if planDecoder.Unmarshal(encodedPlan, &decoded) != nil {
-		return nil, 0
+	for len(encodedPlan) > 0 {
+		number, _, size := protowire.ConsumeField(encodedPlan)
+		isInScope := number == otherShardNumbersField || number == rankField
+		if size < 0 || isInScope && (proto.UnmarshalOptions{Merge: true}).Unmarshal(encodedPlan[:size], &decoded) != nil {
+			return nil, 0
+		}
+		encodedPlan = encodedPlan[size:]
 	}
 	return decoded.OtherShardNumbers, decoded.Rank
 }

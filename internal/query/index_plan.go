@@ -26,11 +26,12 @@ var (
 // IndexScan is the part of one secondary index that has a posting for every match of a plan.
 type IndexScan struct {
 	Definition *postings.Definition
-	// prefixes end with the components of the first equalityCount fields. The next component is in one of ranges.
-	prefixes      [][]byte
-	equalityCount int
-	ranges        []componentRange
-	// firstHashes has the postings.HashValue of each value that prefixes have for the first field.
+	// leadingValues has the allowed values of the first equalityCount fields, as the starts of ranges. Each of their
+	// prefixCount combinations is the prefix of some keys, whose next component is in one of ranges.
+	leadingValues              [][]*plan.Range
+	equalityCount, prefixCount int
+	ranges                     []componentRange
+	// firstHashes has the postings.HashValue of each allowed value of the first field.
 	firstHashes []uint64
 	// singleValueRanges replaces ranges for documents with at most one value in that component.
 	singleValueRanges []componentRange
@@ -81,7 +82,7 @@ func (s *IndexScan) isBetterThan(other *IndexScan) bool {
 // and has a range or the sort.
 func planIndexScan(compiled *plan.Plan, planFields []fields.Field, definition *postings.Definition) *IndexScan {
 	fieldCount := len(definition.Fields)
-	s := &IndexScan{Definition: definition, prefixes: [][]byte{definition.ID.AppendPrefix(nil)}, isCovering: true}
+	s := &IndexScan{Definition: definition, prefixCount: 1, isCovering: true}
 	for _, field := range planFields {
 		index := postings.FindField(definition.Fields, field)
 		if field.Type == plan.FieldType_FIELD_TYPE_ID {
@@ -93,19 +94,15 @@ func planIndexScan(compiled *plan.Plan, planFields []fields.Field, definition *p
 	for ; s.equalityCount <= fieldCount; s.equalityCount++ {
 		conditions = listRequiredRanges(compiled.Filter, func(field uint32) bool { return s.componentIndexes[field] == s.equalityCount })
 		values := selectFewestValues(conditions)
-		if s.equalityCount == fieldCount || values == nil || len(values)*len(s.prefixes) > maxPrefixCount {
+		if s.equalityCount == fieldCount || values == nil || len(values)*s.prefixCount > maxPrefixCount {
 			break
 		}
 		for i := 0; i < len(values) && s.equalityCount == 0; i++ {
-			s.firstHashes = append(s.firstHashes, postings.HashValue(values[i]))
+			s.firstHashes = append(s.firstHashes, postings.HashValue(string(values[i].Start)))
 		}
-		var extended [][]byte
-		for _, prefix := range s.prefixes {
-			for _, value := range values {
-				extended = append(extended, fields.AppendComponent(slices.Clip(prefix), value, false))
-			}
-		}
-		s.prefixes = extended
+		// A document with a longer value has only an overflow posting.
+		values = slices.DeleteFunc(values, func(value *plan.Range) bool { return len(value.Start) > postings.MaxValueSize })
+		s.leadingValues, s.prefixCount = append(s.leadingValues, values), s.prefixCount*len(values)
 	}
 	s.setRanges(conditions)
 	if len(compiled.Sort) == 0 {
@@ -117,6 +114,16 @@ func planIndexScan(compiled *plan.Plan, planFields []fields.Field, definition *p
 		return nil
 	}
 	return s
+}
+
+// appendPrefix appends the prefix with an index below prefixCount. They are in ascending order.
+func (s *IndexScan) appendPrefix(key []byte, index int) []byte {
+	key, stride := s.Definition.ID.AppendPrefix(key), s.prefixCount
+	for _, values := range s.leadingValues {
+		stride /= len(values)
+		key = fields.AppendComponent(key, values[index/stride%len(values)].Start, false)
+	}
+	return key
 }
 
 // setRanges takes the conditions on the component after the prefixes. Different values of an array can satisfy
@@ -153,27 +160,39 @@ func listRequiredRanges(filter *plan.Filter, isField func(uint32) bool) (conditi
 		if len(alternatives) == 0 {
 			return conditions
 		}
-		index := slices.IndexFunc(alternatives, func(ranges []*plan.Range) bool { return listSingleValues(ranges) != nil })
+		index := slices.IndexFunc(alternatives, hasOnlySingleValues)
 		union = append(union, alternatives[max(index, 0)]...)
 	}
 	return append(conditions, mergeRanges(union))
 }
 
-// selectFewestValues returns nil unless a condition has only single values.
-func selectFewestValues(conditions [][]*plan.Range) (fewest []string) {
+// selectFewestValues returns a copy of the shortest condition that has only single values, or nil.
+func selectFewestValues(conditions [][]*plan.Range) (fewest []*plan.Range) {
 	for _, condition := range conditions {
-		if values := listSingleValues(condition); values != nil && (fewest == nil || len(values) < len(fewest)) {
-			fewest = values
+		if hasOnlySingleValues(condition) && (fewest == nil || len(condition) < len(fewest)) {
+			fewest = append([]*plan.Range{}, condition...)
 		}
 	}
 	return fewest
 }
 
+func hasOnlySingleValues(ranges []*plan.Range) bool {
+	return !slices.ContainsFunc(ranges, func(valueRange *plan.Range) bool {
+		suffix, hasStart := bytes.CutPrefix(valueRange.End, valueRange.Start)
+		return !hasStart || string(suffix) != "\x00"
+	})
+}
+
+// encodeBound cuts a long bound to a prefix that compares in the same way with every value of a posting.
+func encodeBound(bound []byte) []byte {
+	return fields.AppendComponent(nil, bound[:min(len(bound), postings.MaxValueSize+1)], false)
+}
+
 func encodeRanges(ranges []*plan.Range) []componentRange {
 	encoded := make([]componentRange, len(ranges))
 	for i, valueRange := range ranges {
-		if encoded[i] = (componentRange{fields.AppendComponent(nil, valueRange.Start, false), missingComponent}); valueRange.End != nil {
-			encoded[i].end = fields.AppendComponent(nil, valueRange.End, false)
+		if encoded[i] = (componentRange{encodeBound(valueRange.Start), missingComponent}); valueRange.End != nil {
+			encoded[i].end = encodeBound(valueRange.End)
 		}
 	}
 	return encoded

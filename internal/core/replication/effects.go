@@ -98,10 +98,11 @@ func (job *LookupJob) PrepareMerges() {
 
 // ReadJob executes a confirmed read on the engine.
 type ReadJob struct {
-	// Scope is for the driver's use.
-	Scope *ReadScope
-	Copy  protocol.CopyID
-	Read  *protocol.Read
+	// Scope and QueryDeadline are for the driver's use.
+	Scope         *ReadScope
+	QueryDeadline time.Duration
+	Copy          protocol.CopyID
+	Read          *protocol.Read
 	// IsScan marks a job that may visit any number of documents.
 	IsScan bool
 	// LastLogSeqNo, unless zero, makes the driver try feed.ReadLog, through that entry, before the engine.

@@ -65,7 +65,16 @@ func (r *Rounding) roundInstant(instant time.Time) time.Time {
 	if r.isFixed && wallTime.After(getWallTime(previous)) {
 		return transition
 	}
+	// No transition that is over a day away from both ends of the bucket affects its key.
+	if start := wallTime.Add(day); previous.After(start) && previous.Before(wallTime.Add(r.unit.length-day)) {
+		previous = start.In(r.zone)
+	}
 	return r.roundInstant(previous)
+}
+
+// EstimateBucketCount returns about the number of buckets from the key first through the key last. The true number is at least half of that.
+func (r *Rounding) EstimateBucketCount(first, last int64) int64 {
+	return (last-first)/r.unit.length.Milliseconds() + 1
 }
 
 // GetNextKey returns the key of the bucket after the one with key, or false after the last bucket.

@@ -3,9 +3,11 @@ package fields
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
@@ -43,6 +45,8 @@ type Extractor struct {
 	MalformedCount uint64
 	// RemainingWork decreases by about one for each scanned byte. An extraction fails once it is negative.
 	RemainingWork int
+	// Cancellation, unless nil, makes an extraction fail with ErrWorkExhausted once it is set.
+	Cancellation *atomic.Bool
 
 	fields []Field
 	// keyFields has the bit of each field that is not in the source.
@@ -110,7 +114,16 @@ func (e *Extractor) collectValue(fieldIndex int, value []byte) error {
 
 // VisitValues passes each value of the fields in the bit set selected to visit, in constant memory, until that fails.
 // A path matches nested objects, member names with dots, and the elements of arrays at any level.
-func (e *Extractor) VisitValues(document *protocol.Document, selected uint64, visit ValueVisitor) error {
+//
+// A panic becomes an error. Every copy parses the same documents in each flush and merge, so one would otherwise end
+// all of their processes, and again after each restart.
+func (e *Extractor) VisitValues(document *protocol.Document, selected uint64, visit ValueVisitor) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("internal error in parsing document [%s]: %v", document.Key.GetID(), cause)
+		}
+		e.source, e.visit = "", nil
+	}()
 	e.source, e.visit, e.err = unsafe.String(unsafe.SliceData(document.Source), len(document.Source)), visit, nil
 	for remaining := selected & e.keyFields; remaining != 0; remaining &= remaining - 1 {
 		if i := bits.TrailingZeros64(remaining); e.fields[i].Type == plan.FieldType_FIELD_TYPE_ID {
@@ -123,13 +136,17 @@ func (e *Extractor) VisitValues(document *protocol.Document, selected uint64, vi
 	if selected &^= e.keyFields; selected != 0 && strings.HasPrefix(e.source[start:], "{") && e.chargeWork(len(e.source)) {
 		e.visitMembers(start+1, selected, 0)
 	}
-	e.source, e.visit = "", nil
 	return e.err
+}
+
+// IsCanceled reports whether Cancellation is set.
+func (e *Extractor) IsCanceled() bool {
+	return e.Cancellation != nil && e.Cancellation.Load()
 }
 
 // chargeWork reports whether the extraction continues.
 func (e *Extractor) chargeWork(work int) bool {
-	if e.RemainingWork -= work; e.RemainingWork < 0 && e.err == nil {
+	if e.RemainingWork -= work; (e.RemainingWork < 0 || e.IsCanceled()) && e.err == nil {
 		e.err = ErrWorkExhausted
 	}
 	return e.err == nil
