@@ -351,6 +351,9 @@ func (s *shard) executeRead(read *protocol.Read) protocol.ReadResult {
 		}
 		result.TotalCount++
 		isAfterCursor := read.Kind == protocol.ReadExport && string(key) > read.After || read.Kind == protocol.ReadSearch && read.IsAfterCursor(key)
+		if read.OmitsSource {
+			stored.Source = nil
+		}
 		if len(result.Documents) < int(read.Limit) && isAfterCursor {
 			result.Documents = append(result.Documents, stored)
 		}

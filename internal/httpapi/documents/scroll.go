@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -243,8 +242,7 @@ func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hit
 	for availableSize := call.GetAvailableMemory(); ; sorted.size = max(1, sorted.size/4) {
 		result, err := h.executeSearch(call, &sorted)
 		hits, s.size = result.hits, min(sorted.size, len(result.hits))
-		isTooLarge := errors.Is(err, errResultTooLarge) || err != nil && rest.ToError(err).Status == http.StatusRequestEntityTooLarge
-		if err != nil && (!isTooLarge || sorted.size == 1) {
+		if err != nil && (!isTooLarge(err) || sorted.size == 1) {
 			return nil, err
 		}
 		for _, index := range result.indices {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 
 	"syncset/internal/core/document"
@@ -12,6 +13,11 @@ import (
 )
 
 var errHitChanged = errors.New("a hit was written again before its source was read")
+
+// isTooLarge reports whether a read that failed with err might succeed with fewer documents.
+func isTooLarge(err error) bool {
+	return errors.Is(err, errResultTooLarge) || err != nil && rest.ToError(err).Status == http.StatusRequestEntityTooLarge
+}
 
 // executeReads requires reads in shard order, and reorders them. The result may have one hit after the page.
 //
@@ -26,14 +32,17 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 	availableSize, findsHitsFirst := call.GetAvailableMemory(), len(reads) > 1 && reads[0].routing == ""
 	if !findsHitsFirst {
 		result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, true)
-		if !errors.Is(err, errResultTooLarge) {
+		// The response repeats the page's sources, and the other hits may have left no memory for that.
+		pageSize, remainingSize := getSourceSize(s.selectPage(result.hits)), call.GetAvailableMemory()
+		lacksOutputMemory := err == nil && pageSize > remainingSize && availableSize-remainingSize > pageSize+maxUnsortedSize
+		if !isTooLarge(err) && !lacksOutputMemory {
 			return result, err
 		}
 		call.ReleaseMemory(availableSize - call.GetAvailableMemory())
 	}
 	result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, false)
 	if err == nil {
-		page := result.hits[min(s.from, len(result.hits)):min(s.from+s.size, len(result.hits))]
+		page := s.selectPage(result.hits)
 		err = call.RetryWithMemory(func() error { return h.loadSources(call, page) }) // This spares a second scan.
 	}
 	if !errors.Is(err, errHitChanged) {
@@ -41,6 +50,10 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 	}
 	call.ReleaseMemory(availableSize - call.GetAvailableMemory())
 	return h.executeRounds(call, s, reads, checksCatalog, true)
+}
+
+func (s *search) selectPage(hits []hit) []hit {
+	return hits[min(s.from, len(hits)):min(s.from+s.size, len(hits))]
 }
 
 // loadSources reads the sources of hits by their keys.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxForwardedLineSize is the part of such a request line that fasthttp gets, besides the HTTP version.
-	maxForwardedLineSize = maxHeaderSize / 2
+	maxForwardedLineSize = MaxHeaderSize / 2
 	maxLongTargetSize    = 4 * MaxQueryBodySize
 	// longTargetDivisor is the ratio of the memory budget to that of all long targets, which precede authentication.
 	longTargetDivisor = 16

@@ -24,8 +24,8 @@ import (
 const (
 	// ContentTypeJSON is the default of Call.ContentType.
 	ContentTypeJSON = "application/json; charset=UTF-8"
-	// maxHeaderSize bounds the request line and the headers together.
-	maxHeaderSize = 16 << 10
+	// MaxHeaderSize bounds the request line and the headers together.
+	MaxHeaderSize = 16 << 10
 	// writeBufferSize lets a history of about 40 documents take one system call.
 	writeBufferSize        = 16 << 10
 	defaultTransferTimeout = time.Minute
@@ -88,7 +88,7 @@ func NewServer(options Options) *Server {
 		ErrorHandler:                 handleProtocolError,
 		ConnState:                    handleConnectionState,
 		Logger:                       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-		ReadBufferSize:               maxHeaderSize,
+		ReadBufferSize:               MaxHeaderSize,
 		WriteBufferSize:              writeBufferSize,
 		ReadTimeout:                  transferTimeout,
 		WriteTimeout:                 transferTimeout,
@@ -193,7 +193,7 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	if err := call.parseQuery(query); err != nil {
 		return err
 	}
-	if len(path)+len(query) > maxHeaderSize {
+	if len(path)+len(query) > MaxHeaderSize {
 		if err := call.checkListLengths(); err != nil {
 			return err
 		}
@@ -268,7 +268,7 @@ func handleProtocolError(request *fasthttp.RequestCtx, err error) {
 	failure := newBodyReadError(err)
 	if _, isHeaderTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isHeaderTooLarge {
 		failure = NewError(http.StatusRequestHeaderFieldsTooLarge, "too_long_http_header_exception",
-			"request line and headers exceed the limit of %d bytes", maxHeaderSize)
+			"request line and headers exceed the limit of %d bytes", MaxHeaderSize)
 		if conn, isConnection := request.Conn().(*connection); isConnection && conn.longTarget.isBudgetExhausted {
 			failure = NewOverloadedError("other requests hold the memory for long URLs; retry, or send the scroll id in the body")
 			request.Response.Header.Set("Retry-After", "1")

@@ -1,0 +1,72 @@
+package httpapi_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/testutil"
+)
+
+func TestAlteredScrollIDIsNotExpanded(t *testing.T) {
+	const maxSize = 32 << 20
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: maxSize})
+	for state, expectedStatus := range map[string]int{
+		`{"p":[{"Name":"sort","Value":"` + strings.Repeat("a,", 500_000) + `a"}]}`: 400,
+		`{"b":"{\"size\":1` + strings.Repeat(" ", 2<<20) + `}"}`:                   400,
+		`{"p":[` + strings.Repeat("{},", 1_000_000) + `{}]}`:                       413,
+	} {
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		_, err := writer.Write([]byte(state))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, writer.Close())
+		token := protocol.CursorToken{Shards: []protocol.ShardCursor{{}}, Scroll: compressed.Bytes()}
+		body := `{"scroll_id":"` + protocol.EncodeTokenText(token.EncodePlain()) + `"}`
+		if size := measureAllocatedSize(func() { client.RequireStatus(expectedStatus, "POST /_search/scroll", body) }); size > maxSize {
+			t.Errorf("%.40s: allocated %d bytes, expected at most %d", state, size, maxSize)
+		}
+	}
+}
+
+func measureLiveSize() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The first only moves the content of each sync.Pool to its victim cache.
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+func TestSearchesKeepNoEarlierMappings(t *testing.T) {
+	const updateCount, maxGrowth = 10, 6 << 20
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"index.indexed_fields":["0"]},"mappings":{"properties":`+buildWideObject(10_000, `{"type":"keyword"}`)+"}}")
+	initialSize := measureLiveSize()
+	for number := range updateCount {
+		client.RequireStatus(200, "PUT /scans/_mapping", fmt.Sprintf(`{"properties":{"added%d":{"type":"long"}}}`, number))
+		client.RequireStatus(200, "POST /scans/_search", `{"query":{"term":{"0":"a"}}}`)
+	}
+	if growth := measureLiveSize() - initialSize; growth > maxGrowth {
+		t.Errorf("the live heap grew by %d bytes, expected at most %d", growth, maxGrowth)
+	}
+}
+
+func TestScrollOfRoutingValuesPassesLargeDocuments(t *testing.T) {
+	backend := apitest.NewBackend()
+	writer := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	writer.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":1}}`)
+	for _, path := range []string{"a?routing=P1", "b?routing=P1", "c?routing=P1", "a?routing=P2", "b?routing=P3"} {
+		writer.RequireStatus(201, "PUT /scans/_doc/"+path, newDocumentOfSize(15<<20))
+	}
+	reader := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: 8 << 20})
+	for _, routings := range []string{`"P1","P2"`, `"P2","P3"`} {
+		response := reader.RequireStatus(200, "POST /scans/_search?scroll=1m&size=1&sort=_id", `{"query":{"terms":{"_routing":[`+routings+`]}}}`)
+		requireField(t, response, "hits.hits.#._id", `["a"]`)
+	}
+}
