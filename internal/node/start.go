@@ -50,11 +50,13 @@ func Start(options Options) (*Node, error) {
 	})
 	voterReports := openVoterReportStore(options.DataDirectory, options.Logger)
 	s.savedStates.saveFloor = voterReports.saveLatestReport
-	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery, GetStamp: s.getRegistrationStamp,
+	s.loadPeerStamps()
+	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery, GetStamp: s.getRegistrationStamp, PeerStamps: &s.peerStamps.latest,
 		SavedState: s.savedStates.saved.Load(), OnLostChanges: s.recordLostState,
 		SavedVoterReport: voterReports.latest.Load(), OnVoterReport: voterReports.latest.Store}, s, recovered)
 	s.startTasks(n.control.Send)
 	s.tasks.Go(func() { s.saveVoterReportsPeriodically(voterReports) })
+	s.tasks.Go(s.savePeerStampsPeriodically)
 	return n, nil
 }
 

@@ -65,6 +65,7 @@ type storage struct {
 	// startIncarnation is the one in the saved state at that time. startStamp is nil if the directory had no readable stamp.
 	startIncarnation uint64
 	startStamp       *protocol.DiskStamp
+	peerStamps       peerStampStore
 
 	// iterationTime is the start of the running iteration. It and syncs are confined to the event loop.
 	iterationTime time.Time

@@ -1,24 +1,9 @@
-# recover-cluster silently continues from disks that are 25 s behind (open)
+# `recover-cluster` silently continued from disks that were 25 s behind
 
-**Found by** a model-run test. `tests/knownbugs/testdata/procedures/recovery-misses-old-disks/repro.py` is expected to fail. No fix has been tried yet.
+**Found by** a model-run test of the operator's tools, after a lead. Both copies of a shard returned on images, and the controllers lost their disks. The command exited with 0, the shard served 1 of about 120 documents, and `status` said "No problems".
 
-**Cause:** the nodes' disk stamps (`State.stamps`) are "in no delta", so no node saves them, and they are lost with the controllers' disks. `describeOldDiskRisks` (`internal/core/cluster/old_disks.go`) sees only marks from before the loss.
-An image from the node's current incarnation therefore passes as current, although another node that has reported was running 25 s later, and even holds later entries from the same nodes for another index.
+**Cause.** Only the controllers stored the nodes' disk stamps, so they were lost together with those.
 
-**Steps**
+**Fix.** Every 4 s in which a stamp has risen, the leader gives each node the stamps of the next 32 nodes by id. The node saves them in `peer-stamps`, and reports them to a recovery, which then marks old disks by the usual rule. That costs a node one small sync every 4 s, off the request path. Putting the stamps into the cluster state was not chosen, since every node would save the whole state every 2 s. The message and the file are ignored by 0.5.0, so the fix needs no finalization. If a node and its 32 predecessors all have old disks, no disk shows it.
 
-1. Create `scans` with one replica, on two of three nodes, and `depots` on all three. Copy the two nodes' directories while they are idle.
-2. Write to both indices for 25 s, and crash all processes.
-3. Start the two nodes on their images, the third on its current directory, and the controllers with empty directories.
-4. Run `syncset recover-cluster` without `--accept-data-loss`.
-
-**Expected:** the command names the two copies of `scans`, and refuses.
-
-**Got:** it exits with 0. `scans` serves 1 of about 118 acknowledged documents, and `status` says green and "No problems." The operator never learns that the current volumes are needed.
-
-**Repeated:** 3 of 3 runs.
-
-**Control:** the controllers keep their disks. `scans` then serves nothing, and `status` names both old disks.
-
-**Suggested fix:** send the stamps to the nodes every few seconds, save them with the state, and compare each report's stamp with the highest saved one. Without a new format, a report whose saved state or
-whose other copies are far behind those of another reporting node, although the newest state lists it as alive and in sync, proves an old disk too.
+**Test.** The scenario `recovery_finds_old_disks_by_peer_stamps`, with its mutation. The random seeds also check that no current disk is marked.

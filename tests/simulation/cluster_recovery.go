@@ -81,7 +81,7 @@ func (n *node) requestReport() {
 			}
 			collection.logs[qualifiedCopyID{report.CopyId, p.disk.nodeID}] = p.disk.findCopy(report.CopyId).buildLog(report.CommittedSeqNo)
 		}
-		collection.reports[p.disk.nodeID] = &protocol.RecoveryReport{Node: p.buildRegistration(), Copies: copies}
+		collection.reports[p.disk.nodeID] = &protocol.RecoveryReport{Node: p.buildRegistration(), Copies: copies, PeerStamps: p.disk.peerStamps}
 		state := p.disk.savedState
 		if p.state != nil && p.state.Version > state.Version {
 			state = p.state

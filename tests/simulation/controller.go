@@ -215,6 +215,8 @@ func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.C
 		s.sendToNode(message, func(p *nodeProcess) {
 			if message.IsProbe {
 				p.sendHeartbeat()
+			} else if p.client.isOpen && message.PeerStamps != nil {
+				p.disk.peerStamps = message.PeerStamps
 			} else if p.client.isOpen {
 				p.handleInput(func() { p.plane.HandleControllerMessage(message) })
 			}

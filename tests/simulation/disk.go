@@ -99,6 +99,7 @@ type disk struct {
 	// initialPosition is the log's position before those records. startStamp is that of the first start under some incarnation.
 	initialPosition uint64
 	startStamp      *protocol.DiskStamp
+	peerStamps      *protocol.NodeStamps
 }
 
 func (d *disk) findCopy(id protocol.CopyID) *storedCopy {
@@ -141,7 +142,7 @@ func (d *disk) flushEngine(retainedCount int) {
 // cloneDurableState returns the disk as a power loss would leave it.
 func (d *disk) cloneDurableState() *disk {
 	image := &disk{nodeID: d.nodeID, savedState: d.savedState, appliedState: d.appliedState, quarantine: d.quarantine}
-	image.initialPosition, image.startStamp = d.getStamp().LogPosition, d.startStamp
+	image.initialPosition, image.startStamp, image.peerStamps = d.getStamp().LogPosition, d.startStamp, d.peerStamps
 	for _, stored := range d.copies {
 		cloned := *stored
 		cloned.log, cloned.engine, cloned.isDropped = slices.Clip(stored.log), stored.flushed, false

@@ -62,6 +62,8 @@ type Options struct {
 	StopServing func() (*cluster.State, []*protocol.CopyReport)
 	// GetStamp, which is nil for a node without data, returns the stamp for a registration. It must not block.
 	GetStamp func() *protocol.DiskStamp
+	// PeerStamps, unless nil, receives each ControllerMessage.peer_stamps, and supplies those of a recovery report.
+	PeerStamps *atomic.Pointer[protocol.NodeStamps]
 	// SavedState is the state on the node's disk at its start, or nil.
 	SavedState *cluster.State
 	// SavedVoterReport is the last argument of an earlier process's OnVoterReport, or nil.
@@ -378,6 +380,8 @@ func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 	case c.sessionState != c.newestState:
 		// The versions in a message or reply are comparable with a peer's state only once the session has
 		// reached that state. The senders repeat what is dropped.
+	case frame.Message.GetPeerStamps() != nil && c.options.PeerStamps != nil:
+		c.options.PeerStamps.Store(frame.Message.PeerStamps)
 	case frame.Message != nil:
 		c.options.OnMessage(frame.Message)
 	case frame.AdminReply != nil:

@@ -20,6 +20,9 @@ func (c *Client) sendRecoveryReport(to *connection, collectionID uint64) {
 		return
 	}
 	response := &wire.ReportResponse{CollectionId: collectionID, Report: &protocol.RecoveryReport{Node: c.buildRegistration(), Copies: copies}}
+	if c.options.PeerStamps != nil {
+		response.Report.PeerStamps = c.options.PeerStamps.Load()
+	}
 	if state != nil {
 		response.StateVersion, response.State = state.Version, wire.EncodeState(state)
 	}

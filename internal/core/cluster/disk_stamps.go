@@ -57,6 +57,19 @@ func (e *editor) recordStamps(request *protocol.NodeStamps) *protocol.ChangeResu
 	return nil
 }
 
+// adoptPeerStamps records the highest stamp that any report has of each node, before the nodes register in a recovery.
+func (e *editor) adoptPeerStamps(reports map[protocol.NodeID]*protocol.RecoveryReport) {
+	stamps := map[protocol.NodeID]*protocol.DiskStamp{}
+	for _, report := range reports {
+		for _, peer := range report.GetPeerStamps().GetStamps() {
+			if CompareStamps(peer.Stamp, stamps[peer.NodeId]) > 0 {
+				stamps[peer.NodeId] = peer.Stamp
+			}
+		}
+	}
+	e.stamps = stamps
+}
+
 // checkRegistrationOrder refuses a registration that was sent before the node's latest one. Its stamp could be lower
 // than one that the same directory has reported since. The result names the incarnation that a retry must expect.
 func (s *State) checkRegistrationOrder(request *protocol.Node) *protocol.ChangeResult {

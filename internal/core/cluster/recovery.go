@@ -51,6 +51,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 			}
 		}
 	}
+	e.adoptPeerStamps(reports)
 	e.skipIdentifiers(unixSeconds)
 	recovery.MissingNodes = e.recoverNodes(reportedNodes)
 	e.gaps[len(e.gaps)-1].ConsideredNodeIds = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(e.Nodes)), maps.Keys(reports)))))

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -11,6 +12,19 @@ import (
 // more than this, plus a heartbeat and a commit.
 const StampInterval = 2 * time.Second
 
+const (
+	// PeerStampInterval separates the messages that give a node the stamps of others. Each costs that node one sync.
+	PeerStampInterval = 4 * time.Second
+	// maxPeerStampCount is the number of nodes that keep each stamp. A recovery misses an old disk only if all of theirs are old too.
+	maxPeerStampCount = 32
+)
+
+// sentPeerStamps describes the last such message to one node.
+type sentPeerStamps struct {
+	time        time.Duration
+	changeCount uint64
+}
+
 // stampTracker holds the highest stamp in each node's heartbeats until it is committed. Only a write or a restart raises a
 // stamp, so an idle cluster commits nothing. The zero value is ready to use.
 type stampTracker struct {
@@ -20,16 +34,20 @@ type stampTracker struct {
 	// proposed are the stamps in the outstanding proposal.
 	proposed []*protocol.NodeStamp
 	nextTime time.Duration
+	// changeCount rises with each higher stamp.
+	changeCount    uint64
+	sentPeerStamps map[protocol.NodeID]sentPeerStamps
 }
 
 func (q *proposalQueue) queueStamp(node protocol.NodeID, stamp *protocol.DiskStamp) {
 	t := &q.stamps
-	if cluster.CompareStamps(stamp, t.pending[node]) > 0 &&
-		cluster.CompareStamps(stamp, t.committed[node]) > 0 && cluster.CompareStamps(stamp, q.state.GetRecordedStamp(node)) > 0 {
-		if t.pending == nil {
-			t.pending, t.committed = map[protocol.NodeID]*protocol.DiskStamp{}, map[protocol.NodeID]*protocol.DiskStamp{}
-		}
+	if t.pending == nil {
+		t.pending, t.committed = map[protocol.NodeID]*protocol.DiskStamp{}, map[protocol.NodeID]*protocol.DiskStamp{}
+		t.sentPeerStamps = map[protocol.NodeID]sentPeerStamps{}
+	}
+	if cluster.CompareStamps(stamp, q.getLatestStamp(node)) > 0 {
 		t.pending[node] = stamp
+		t.changeCount++
 	}
 	q.hasNewWork = q.hasNewWork || t.isDue(q.now)
 }
@@ -66,4 +84,28 @@ func (t *stampTracker) finishProposal(isCommitted bool) {
 		}
 	}
 	t.proposed = nil
+}
+
+// getLatestStamp returns the highest stamp of node that this leader knows, or nil.
+func (q *proposalQueue) getLatestStamp(node protocol.NodeID) *protocol.DiskStamp {
+	return slices.MaxFunc([]*protocol.DiskStamp{q.state.GetRecordedStamp(node), q.stamps.committed[node], q.stamps.pending[node]}, cluster.CompareStamps)
+}
+
+// sendPeerStamps gives node the stamps of the nodes that follow it by id, so that a recovery finds old disks without the controllers.
+func (l *Leader) sendPeerStamps(node protocol.NodeID) {
+	t := &l.proposals.stamps
+	sent, wasSent := t.sentPeerStamps[node]
+	if wasSent && (l.now-sent.time < PeerStampInterval || sent.changeCount == t.changeCount) || l.proposals.getLatestStamp(node) == nil {
+		return
+	}
+	t.sentPeerStamps[node] = sentPeerStamps{l.now, t.changeCount}
+	ids, stamps := listSortedKeys(l.state.Nodes), &protocol.NodeStamps{}
+	ownIndex, _ := slices.BinarySearch(ids, node)
+	for offset := 1; offset < len(ids) && offset <= maxPeerStampCount; offset++ {
+		id := ids[(ownIndex+offset)%len(ids)]
+		if stamp := l.proposals.getLatestStamp(id); stamp != nil {
+			stamps.Stamps = append(stamps.Stamps, &protocol.NodeStamp{NodeId: id, Stamp: stamp})
+		}
+	}
+	l.effects.SendToNode(node, &protocol.ControllerMessage{PeerStamps: stamps})
 }

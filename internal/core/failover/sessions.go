@@ -38,6 +38,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health
 	l.advanceClock(now)
 	l.detector.HandleHeartbeat(node, health)
 	l.proposals.queueStamp(node, health.GetStamp())
+	l.sendPeerStamps(node)
 }
 
 // HandleStateVersion follows HandleHeartbeat with the state version that the node has applied, or zero if it has no state.
