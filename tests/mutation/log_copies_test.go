@@ -52,7 +52,7 @@ func init() {
 			{"failover/log_copies.go", "return slices.DeleteFunc(sealable, (*protocol.Copy).GetIsLogCopy)", "return sealable"},
 		}},
 		{name: "seal an empty rebuild", scenario: "log_copy_not_sealed_for_empty_rebuild", patches: []patch{
-			{logCopySource, "!cluster.ReachesLogStart(shard, c.log.getLast())", "false"},
+			{logCopySource, "!cluster.ReachesLogStart(shard, c.log.getLast())", "false && !cluster.ReachesLogStart(shard, c.log.getLast())"},
 		}},
 		{name: "wait for the entries of a primary that is cut off", scenario: "log_copy_survivor_cut_off", patches: []patch{
 			{"failover/log_copies.go", "reply.GetPosition().Compare(logEnd) > 0", "reply.GetPosition().Compare(logEnd) > 1"},

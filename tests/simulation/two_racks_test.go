@@ -120,3 +120,33 @@ func TestRebuildInThePrimaryRackKeepsTheLogCopy(t *testing.T) {
 		})
 	}
 }
+
+// A member that only the leader cannot reach is marked as failed, and stays while the shard needs it. It still answers its primary.
+func TestLogCopyReplacesAMemberThatIsCutOffFromTheLeader(t *testing.T) {
+	for name, rackCount := range map[string]int{"one rack": 1, "two racks": 2, "three racks": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSlowNodeTest(t, func(o *options) { o.rackCount, o.shardCount = rackCount, 1 }, func(base *slowNodeTest) {
+				s := newSubstitutionTest(base)
+				s.holdRebuilds()
+				s.partitionSides([]*machine{s.nodes[1].machine, s.nodes[2].machine}, s.listControllerMachines(), time.Hour)
+				s.runFor(2 * time.Second)
+				s.stopMachine(s.nodes[2].machine, false)
+				s.requireLongestWait(2*time.Second, 2*time.Second)
+				s.requireRackCount(min(rackCount, 2))
+			})
+		})
+	}
+}
+
+func TestLogCopyOnAnIsolatedNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	runSlowNodeTest(t, func(o *options) { o.nodeCount, o.rackCount, o.shardCount = 5, 5, 1 }, func(base *slowNodeTest) {
+		s := newSubstitutionTest(base)
+		s.holdRebuilds()
+		s.partitionSides([]*machine{s.nodes[3].machine}, s.machines[:len(s.nodes)], time.Hour)
+		s.stopMachine(s.nodes[1].machine, false)
+		s.stopMachine(s.nodes[2].machine, false)
+		s.requireLongestWait(3*time.Second, 2*time.Second)
+	})
+}

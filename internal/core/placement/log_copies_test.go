@@ -62,3 +62,28 @@ func TestUrgentRebuildPrefersASlowNodeToTheRackOfThePrimary(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainingNodeTakesALogCopyOnlyAsTheLastSpare(t *testing.T) {
+	for expectedID, downIDs := range map[protocol.NodeID][]protocol.NodeID{4: {2}, 5: {2, 4}} {
+		f := newLostRackFixture(t)
+		f.applyChanges(clustertest.BuildDrain(5, true))
+		for _, id := range downIDs {
+			f.planner.SetNodeCondition(id, placement.NodeCondition{})
+		}
+		if nodeIDs, _ := f.planner.PlanLogCopies(f.state.GetShard(1), nil); !slices.Equal(nodeIDs, []protocol.NodeID{expectedID}) {
+			t.Errorf("downIDs=%v: nodeIDs=%v, expected node %d", downIDs, nodeIDs, expectedID)
+		}
+	}
+}
+
+func TestNewShardTakesASlowNodeForItsSecondRack(t *testing.T) {
+	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 4}, 3, 2)
+	slowCondition := healthyCondition
+	slowCondition.IsSlow, slowCondition.AcceptsPrimaries = true, false
+	f.planner.SetNodeCondition(2, slowCondition)
+	f.applyChanges(clustertest.BuildIndexCreation("scans", 6, 1))
+	steps := f.buildPlan(false).Placements
+	if len(steps) != 6 || slices.ContainsFunc(steps, func(step *protocol.Placement) bool { return !slices.Contains(step.InitialNodeIds, 2) }) {
+		t.Errorf("placements=%v, expected 6 with node 2", steps)
+	}
+}

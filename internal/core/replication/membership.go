@@ -212,11 +212,18 @@ func (p *primary) hasEnoughHealthyMembers() bool {
 func (p *primary) hasMinHealthyMembers() bool {
 	count := uint32(1)
 	for _, f := range p.followers {
-		if f.member != nil && !f.hasFailed {
+		if f.isHealthyMember() {
 			count++
 		}
 	}
 	return count >= p.config.MinInSyncCopies
+}
+
+// isHealthyMember is false for a working member on a node that is down once another member has failed, because the control
+// plane removes both or neither.
+func (f *follower) isHealthyMember() bool {
+	return f.member != nil && !f.hasFailed &&
+		(f.isNodeAlive || !slices.ContainsFunc(f.primary.followers, func(other *follower) bool { return other.isRequiredMember() && other.hasFailed }))
 }
 
 // updateMembership sends the change that the followers' states call for, and repeats it until

@@ -47,7 +47,7 @@ func (p *primary) isBlockedByRackInvariant() bool {
 // awaitsOtherRack reports whether the rack invariant calls for a member in another rack, and none makes progress.
 func (p *primary) awaitsOtherRack() bool {
 	return p.racks.isEnforced && p.racks.needsOtherRack &&
-		!slices.ContainsFunc(p.followers, func(f *follower) bool { return f.member != nil && f.isInOtherRack && !f.hasFailed })
+		!slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isInOtherRack && f.isHealthyMember() })
 }
 
 // listStalledNodes returns ShardChange.StalledNodeIds. Under overload, a stall says nothing about the follower.
@@ -72,7 +72,7 @@ func (p *primary) needsLogCopyInOtherRack() bool {
 		return false
 	}
 	return !slices.ContainsFunc(p.followers, func(f *follower) bool {
-		return f.member != nil && f.isInOtherRack && (!f.hasFailed || f.isUsableLogCopy())
+		return f.member != nil && f.isInOtherRack && f.isNodeAlive && (!f.hasFailed || f.isUsableLogCopy())
 	})
 }
 
