@@ -36,7 +36,8 @@ func (p *primary) updateRackView() {
 // isRequiredMember is false for a pending log copy that gives a shard in one rack its second one. Such a copy is no witness, and may
 // need every entry since log_start. So it catches up without delaying writes, and joins the required set as a recovering copy does.
 func (f *follower) isRequiredMember() bool {
-	return f.member != nil && !(f.primary.racks.isInOneRack && f.isInOtherRack && f.member.IsPendingLogCopy())
+	isOptional := f.primary.racks.isInOneRack && f.isInOtherRack && f.member.IsPendingLogCopy()
+	return f.member != nil && !isOptional
 }
 
 // isBlockedByRackInvariant reports whether the members in other racks have all failed, and cannot be removed without a replacement.
