@@ -23,8 +23,13 @@ Errors = list[tuple[int, object]]  # Each has an HTTP status and a description.
 MAX_SEARCH_ID_SIZE = 512
 DELETION_INTERVAL_SECONDS = 20  # With the 30 s that a page can take, it is below the default of index.gc_deletes.
 UNKNOWN_SEQ_NO = 2**62  # Every later restore fetches such a row again.
+# An index's generation counts the moves of the alias before it. The column shard is generation * GENERATION_STRIDE + the shard's number.
+GENERATION_STRIDE = 1_000_000
 TOO_LARGE: JSONObject = {"status": 413, "error": {"type": "request_too_large"}}  # The body of a 413 may be empty, or a proxy's HTML.
 SCHEMA = """
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS indices (generation PRIMARY KEY, name, shard_count);
+    INSERT OR IGNORE INTO indices VALUES (0, 'scans', NULL);
     CREATE TABLE IF NOT EXISTS documents (shard, routing, id, seq_no, customer, is_billed, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS cursors (first, last, cursor, PRIMARY KEY (first, last));
     CREATE TABLE IF NOT EXISTS search_version AS SELECT 0 AS version;
@@ -34,7 +39,11 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS keys_in_doubt (shard, routing, id, deletion_version, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS unsent_changes ON search_outbox (shard) WHERE rejection IS NULL;
     CREATE VIEW IF NOT EXISTS rejected_documents AS SELECT routing, id, rejection FROM search_outbox WHERE rejection IS NOT NULL;
-    CREATE VIEW IF NOT EXISTS invoices AS SELECT customer, count(*) AS scans FROM documents WHERE is_billed GROUP BY 1"""
+    DROP VIEW IF EXISTS invoices;
+    CREATE VIEW invoices AS SELECT customer, count(*) AS scans
+        FROM (SELECT customer, is_billed, max(shard) FROM documents GROUP BY routing, id) -- The latest index that has a key decides.
+        WHERE is_billed GROUP BY 1;
+    COMMIT"""
 
 
 class Number(str):
@@ -59,14 +68,15 @@ class Client:
         self.connection = connection_type(url.netloc.rpartition("@")[2], timeout=90)
         self.headers = {"Content-Type": "application/json"}
         self.retry_count = 0
+        self.shard_count: int | None = None  # It is that of the last response's index.
         if url.username:
             credentials = urllib.parse.unquote_to_bytes(f"{url.username}:{url.password}")
             self.headers["Authorization"] = "Basic " + base64.b64encode(credentials).decode()
 
-    def post_lines(self, path: str, lines: Iterable[object], list_errors: Callable[[JSONObject], Errors], parsed_status: int = 200) -> JSONObject:
+    def post_lines(self, path: str, lines: Iterable[object], list_errors: Callable[[JSONObject], Errors], parsed_statuses: tuple[int, ...]) -> JSONObject:
         """Repeats the request while it has only temporary errors, and exits after any other.
 
-        list_errors finds those in a response with the status 200 or parsed_status. Any other status is an error.
+        list_errors finds those in a response with the status 200 or one of parsed_statuses. Any other status is an error.
         """
         request_body = "".join(encode_json(line) + "\n" for line in lines).encode()
         while True:
@@ -76,7 +86,8 @@ class Client:
                 response = self.connection.getresponse()
                 body = response.read()
                 errors = [(response.status, body)]
-                if response.status in (200, parsed_status):
+                self.shard_count = int(response.getheader("X-Syncset-Shard-Count", 0)) or None
+                if response.status in (200, *parsed_statuses):
                     result: JSONObject = TOO_LARGE if response.status == 413 else json.loads(body, parse_int=Number, parse_float=Number)
                     errors = list_errors(result)
                     if not errors:
@@ -116,12 +127,12 @@ def build_search_id(key: Key) -> str:
     return encoded.decode() if len(encoded) <= MAX_SEARCH_ID_SIZE else hashlib.sha256(encoded).hexdigest()
 
 
-def build_row(key: Key, change: JSONObject) -> tuple[object, ...]:
+def build_row(shard: int, key: Key, change: JSONObject) -> tuple[object, ...]:
     """Returns the row of the table documents. The customers 7 and "7" are the same, and a missing one is NULL."""
     source = change.get("_source", {})
     customer = source.get("customer")
     is_billed = "_source" in change and not key[1].startswith("state-") and source.get("voided") is not True
-    return int(change["_shard"]), *key, int(change["_seq_no"]), customer if isinstance(customer, str | None) else encode_json(customer), is_billed
+    return shard, *key, int(change["_seq_no"]), customer if isinstance(customer, str | None) else encode_json(customer), is_billed
 
 
 def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]], version_type: str = "external") -> list[JSONObject]:
@@ -130,7 +141,7 @@ def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]], version
     for _, routing, document_id, version, source in rows:
         action = {"_id": build_search_id((routing, document_id)), "version_type": version_type, "version": version}
         lines += [{"index": action}, Number(source)] if source else [{"delete": action}]
-    result = search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors, parsed_status=413)
+    result = search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors, parsed_statuses=(413,))
     if result is not TOO_LARGE:
         return list(result["items"])
     if len(rows) > 1:
@@ -141,20 +152,23 @@ def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]], version
 
 
 class Consumer:
-    """Keeps one row per key for a range of shards. Applying a change twice has no further effect."""
+    """Keeps one row per key for a range of shards of one index. Applying a change twice has no further effect."""
 
-    def __init__(self, database_path: str, shards: range, url: str, search_url: str | None) -> None:
-        self.database = sqlite3.connect(database_path, timeout=600)
-        self.database.executescript(SCHEMA)
-        self.shards, self.shard_bounds = shards, (shards[0], shards[-1])
-        self.client = Client(url)
-        self.search_client = Client(search_url) if search_url else None
+    def __init__(self, database: sqlite3.Connection, client: Client, search_client: Client | None, generation: int, shard_numbers: range) -> None:
+        self.database, self.client, self.search_client = database, client, search_client
+        self.generation, self.shard_numbers, self.shard_offset = generation, shard_numbers, generation * GENERATION_STRIDE
+        self.shards = range(self.shard_offset + shard_numbers.start, self.shard_offset + shard_numbers.stop)
+        self.shard_bounds = (self.shards[0], self.shards[-1])
+        self.index_name = "scans"
+        self.is_former_index = False  # It is set once the alias has left the index, and index_name is the index's own.
         self.next_deletion_time = 0.0
+        self.cursor = self.load_cursor()
+        self.commit_changes(is_repetition=True)  # A killed process may have left its outbox.
 
     def apply_changes(self, changes: Iterable[JSONObject]) -> None:
         """Leaves the transaction open, so that the rows and the outbox commit with their cursor."""
-        latest = {(change.get("_routing") or change["_id"], change["_id"]): change for change in changes}
-        rows = [build_row(key, change) for key, change in latest.items()]
+        latest = {(self.shard_offset + int(change["_shard"]), (change.get("_routing") or change["_id"], change["_id"])): change for change in changes}
+        rows = [build_row(shard, key, change) for (shard, key), change in latest.items()]
         self.database.executemany("REPLACE INTO documents VALUES (?, ?, ?, ?, ?, ?)", rows)
         self.database.executemany("DELETE FROM unconfirmed_keys WHERE (shard, routing, id) = (?, ?, ?)", [row[:3] for row in rows])
         if not latest or self.search_client is None:
@@ -162,7 +176,7 @@ class Consumer:
         [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version")
         self.database.executemany(
             "REPLACE INTO search_outbox VALUES (?, ?, ?, ?, ?, NULL)",
-            [(int(change["_shard"]), *key, version, encode_json(change["_source"]) if "_source" in change else None) for key, change in latest.items()],
+            [(shard, *key, version, encode_json(change["_source"]) if "_source" in change else None) for (shard, key), change in latest.items()],
         )
 
     def commit_changes(self, is_repetition: bool = False) -> None:
@@ -223,13 +237,14 @@ class Consumer:
     def refetch_keys(self, shard: int, keys: list[Key]) -> None:
         """Halves keys after an error, because their documents may exceed the size limit of one response."""
         request = {"docs": [{"routing": routing, "_id": document_id} for routing, document_id in keys]}
-        result = self.client.post_lines("/scans/_mget", [request], list_mget_errors if len(keys) == 1 else lambda _: [], parsed_status=413)
+        path = f"/{urllib.parse.quote(self.index_name)}/_mget"
+        result = self.client.post_lines(path, [request], list_mget_errors if len(keys) == 1 else lambda _: [], parsed_statuses=(413,))
         if list_mget_errors(result):
             self.refetch_keys(shard, keys[: len(keys) // 2])
             self.refetch_keys(shard, keys[len(keys) // 2 :])
             return
         pairs = zip(keys, result["docs"], strict=True)
-        self.apply_changes({"_shard": shard, "_routing": key[0], "_seq_no": UNKNOWN_SEQ_NO, **document} for key, document in pairs)
+        self.apply_changes({"_shard": shard - self.shard_offset, "_routing": key[0], "_seq_no": UNKNOWN_SEQ_NO, **document} for key, document in pairs)
         self.commit_changes()
 
     def load_cursor(self) -> str | None:
@@ -241,28 +256,39 @@ class Consumer:
             return str(cursor)
         return None
 
-    def save_cursor(self, cursor: str | None) -> None:
+    def save_cursor(self, cursor: str) -> None:
+        self.cursor = cursor
         self.database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (*self.shard_bounds, cursor))
         self.commit_changes()
 
-    def follow_feed(self, is_repair: bool) -> None:
-        """Runs forever, unless is_repair is set.
+    def list_feed_errors(self, result: JSONObject) -> Errors:
+        """Omits the errors that read_pages handles."""
+        if "error" not in result or "cause" in result or "cursor_index" in result["error"] or self.is_former_index and int(result["status"]) == 404:
+            return []
+        return [(int(result["status"]), result["error"])]
+
+    def read_pages(self, is_repair: bool) -> str | None:
+        """Reads until a page has caught_up, or a former index no longer exists. If the alias has moved, it returns the name of the cursor's index.
 
         A repair catches up before it refetches the documents, because further tombstones are purged meanwhile.
         If it is killed, the next process finds its stale keys and finishes it.
         """
-        shard_range = f"{self.shards[0]}-{self.shards[-1]}"
-        path = f"/_syncset/changes/scans?shard={shard_range}&wait={0 if is_repair else 30}s"
-        cursor = self.load_cursor()
-        self.commit_changes(is_repetition=True)  # A killed process may have left its outbox.
+        shard_range = f"{self.shard_numbers[0]}-{self.shard_numbers[-1]}"
+        path = f"/_syncset/changes/{urllib.parse.quote(self.index_name)}?shard={shard_range}&wait={0 if is_repair or self.is_former_index else 30}s"
         while True:
             self.repeat_deletions()
-            page = self.client.post_lines(path, [{"cursor": cursor}], lambda _: [], parsed_status=410)
+            page = self.client.post_lines(path, [{"cursor": self.cursor}], self.list_feed_errors, parsed_statuses=(400, 404, 410))
             match cause := page.get("cause"):
-                case None:
+                case None if "error" not in page:
+                    self.record_shard_count()
                     self.apply_changes(page["changes"])
+                case None | "recreated" if self.is_former_index:
+                    return None
+                case None:
+                    self.mark_stale_keys(dict.fromkeys(self.shards, UNKNOWN_SEQ_NO))  # An unconfirmed _mget may have read the next index.
+                    return str(page["error"]["cursor_index"])
                 case "restored":
-                    self.mark_stale_keys({int(shard): int(seq_no) for shard, seq_no in page["last_surviving_seq_no"].items()})
+                    self.mark_stale_keys({self.shard_offset + int(number): int(seq_no) for number, seq_no in page["last_surviving_seq_no"].items()})
                     self.refetch_documents()
                 case "purged" | "expired" if not is_repair:
                     sys.exit(f"{cause}: changes of shards {shard_range} were missed. To repair, run this command once with REPAIR=1.")
@@ -272,15 +298,49 @@ class Consumer:
                     pass
                 case _:
                     sys.exit(page["error"]["reason"])
-            cursor = page.get("cursor") or page["resume_cursor"]
-            self.save_cursor(cursor)
+            self.save_cursor(page.get("cursor") or page["resume_cursor"])
             if page.get("caught_up"):
                 self.database.execute("DELETE FROM unconfirmed_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds)
                 self.database.commit()
                 self.refetch_documents()
                 self.database.commit()
-                if is_repair:
-                    return
+                return None
+
+    def record_shard_count(self) -> None:
+        """Leaves the transaction open."""
+        query = "UPDATE indices SET shard_count = coalesce(shard_count, ?) WHERE generation = ? RETURNING shard_count"
+        [(shard_count,)] = self.database.execute(query, (self.client.shard_count, self.generation))
+        if shard_count != self.client.shard_count:
+            sys.exit(f"{self.index_name} has {self.client.shard_count} shards, expected {shard_count}. The alias has moved twice before this process read it.")
+
+
+def follow_indices(database: sqlite3.Connection, client: Client, search_client: Client | None, shard_numbers: range, is_repair: bool) -> None:
+    """Follows the index scans, or every index that the alias scans has named. Runs forever, unless is_repair is set.
+
+    A former index is read first, so that the search cluster gets the next one's version of a copied document last.
+    It is also read later, because a write that was in flight during the move can still reach it.
+    """
+    consumers: list[Consumer] = []
+    while True:
+        indices = database.execute("SELECT name, shard_count FROM indices ORDER BY generation").fetchall()
+        for generation, (name, shard_count) in enumerate(indices):
+            if generation == len(consumers):
+                if generation > 0 and indices[generation - 1][1] not in (None, shard_count):
+                    if shard_numbers[0] > 0:  # The ranges do not fit the new index, so the first one's process reads all of it.
+                        time.sleep(0 if is_repair else 1)
+                        break
+                    shard_numbers = range(shard_count)
+                consumers.append(Consumer(database, client, search_client, generation, shard_numbers))
+            consumer = consumers[generation]
+            consumer.index_name, consumer.is_former_index = name, generation < len(indices) - 1
+            if former_name := consumer.read_pages(is_repair):
+                client.post_lines("/_syncset/changes/scans?shard=0&start=now", [{}], lambda _: [], parsed_statuses=())
+                with database:
+                    database.execute("UPDATE indices SET name = ? WHERE generation = ?", (former_name, generation))
+                    database.execute("INSERT OR IGNORE INTO indices VALUES (?, 'scans', ?)", (generation + 1, client.shard_count))
+                break
+        if is_repair and not former_name:
+            return
 
 
 def run_consumer() -> None:
@@ -288,7 +348,10 @@ def run_consumer() -> None:
     shards = range(int(bounds[0]), int(bounds[-1]) + 1) if len(bounds) <= 2 and all(map(str.isdecimal, bounds)) else None
     if len(sys.argv) != 2 or not shards or "URL" not in os.environ:
         sys.exit(__doc__)
-    Consumer(sys.argv[1], shards, os.environ["URL"], os.environ.get("SEARCH_URL")).follow_feed(os.environ.get("REPAIR") == "1")
+    database = sqlite3.connect(sys.argv[1], timeout=600)
+    database.executescript(SCHEMA)
+    search_client = Client(os.environ["SEARCH_URL"]) if os.environ.get("SEARCH_URL") else None
+    follow_indices(database, Client(os.environ["URL"]), search_client, shards, os.environ.get("REPAIR") == "1")
 
 
 if __name__ == "__main__":
