@@ -196,3 +196,13 @@ func TestMigrationRollsBackPurgedAndConcurrentDeletions(t *testing.T) {
 	m.source.RequireStatus(200, "DELETE /"+m.index+"/_doc/only-here", "")
 	m.runBlock(m.compareBlock, true)
 }
+
+func TestMigrationFinishesAfterADualDeletion(t *testing.T) {
+	m := startSmallMigration(t)
+	writeScans(t, m.source, m.index, 100, "0")
+	deletion := "DELETE /" + m.index + "/_doc/scan-7?routing=P7&version_type=external&version=6"
+	m.target.RequireStatus(404, deletion, "")
+	m.runBlock(m.backfillBlock, true)
+	m.source.RequireStatus(200, deletion, "")
+	m.runBlock(m.compareBlock, true)
+}
