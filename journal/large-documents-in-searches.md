@@ -15,7 +15,7 @@ That turned a 400 into a wrong answer, and [three other documents](bugs/one-docu
 | A keyword above 32,766 bytes | Missing | Filters use all of it. A sort value or a bucket's key is cut, since one could otherwise exceed the limits of a response |
 
 Documents with one value each are still refused at 65,535 distinct values, within the first pass. Otherwise a careless aggregation of ids would take dozens of passes and end in a timeout instead of a quick 400.
-The passes are not one snapshot, so a document that changes between them can be counted under its old and its new values, or under neither.
+The passes are not one snapshot, so a document that changes between them can be counted under its old and its new values, or under neither. [That is fixed](#counting-in-one-pass).
 
 ## Rejected, by reasoning only
 
@@ -36,3 +36,22 @@ These are single searches through a gateway, on four cores of a busy machine. Ea
 | 2.2 million distinct numbers in random order | `terms` | 15 s, so it needs more than the default `timeout` of 8 s |
 
 An entry's overflow posting says nothing about a first field with thousands of values, so every search in that entry still pays for such a document.
+
+## Counting in one pass
+
+The passes [miscounted beside writes](bugs/terms-passes-miscount.md), even without arrays. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Keep each shard's view for the later passes | A view pins write buffers outside of the memory budget, for as long as the receiver may return. Only the receiver knows whether it will |
+| Only check that the passes had the same matches | Under a steady load they never have, so one large document would again fail every search that reads it |
+| One pass, and a 400 beyond its limit | It would refuse searches of 32 to about 170 MiB of keys, which were right without writes |
+| **A larger pass, and the check beyond it** | Chosen. A full map moves to a sorted run in the encoding of the result, where a number takes 11 bytes instead of about 90. So counting all keys at once, which is rejected above, takes 24 MB for the largest document |
+
+A `terms` aggregation of one document with 2.2 million numbers, through a gateway, with two threads for each process on a busy machine. Each figure is one search by routing value and one by a secondary index.
+
+| | Time | Peak memory of the node | Of the gateway |
+|---|---|---|---|
+| Release 0.5.0 | 17.6 s, 15.9 s | 155 MiB | 168 MiB |
+| Runs, with the receiver counting in a map again | 7.8 s, 9.8 s | Not measured | Not measured |
+| The receiver merges large runs directly | 5.3 s, 5.4 s | 173 MiB | 165 MiB |

@@ -49,27 +49,28 @@ type aggregationResult struct {
 }
 
 // addBuckets takes the complete counts of further keys.
-func (a *aggregation) addBuckets(result *aggregationResult, buckets map[string]*bucket) {
+func (a *aggregation) addBuckets(result *aggregationResult, run bucketRun) {
 	compareBuckets := func(left, right countedKey) int {
 		if order := cmp.Compare(left.count, right.count); a.isOrderedByCount && order != 0 {
 			return applyDirection(order, a.isCountDescending)
 		}
 		return applyDirection(strings.Compare(left.key, right.key), a.isKeyDescending)
 	}
+	size := min(a.size, MaxBucketCount+1) // A larger result is refused anyway.
 	truncateBuckets := func() {
-		if slices.SortFunc(result.buckets, compareBuckets); a.rounding != nil || len(result.buckets) <= a.size {
+		if slices.SortFunc(result.buckets, compareBuckets); a.rounding != nil || len(result.buckets) <= size {
 			return
 		}
-		for _, other := range result.buckets[a.size:] {
+		for _, other := range result.buckets[size:] {
 			result.otherCount += other.count
 		}
-		result.buckets = slices.Delete(result.buckets, a.size, len(result.buckets))
+		result.buckets = slices.Delete(result.buckets, size, len(result.buckets))
 	}
-	for key, counted := range buckets {
-		if counted.count >= uint64(a.minCount) {
-			result.buckets = append(result.buckets, countedKey{key, counted.count})
+	for key, count := range run.visitBuckets {
+		if count >= uint64(a.minCount) {
+			result.buckets = append(result.buckets, countedKey{string(key), count})
 		}
-		if a.rounding == nil && len(result.buckets)/2 > a.size {
+		if a.rounding == nil && len(result.buckets)/2 > size {
 			truncateBuckets()
 		}
 	}

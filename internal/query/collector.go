@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/protocol"
@@ -35,7 +36,9 @@ type Collector struct {
 	top        topHits
 	buckets    bucketCounts
 	totalCount uint64
-	sortKey    []byte
+	// matchChecksum is that of plan.Partial.
+	matchChecksum uint64
+	sortKey       []byte
 	// exemptWork is that of the most expensive document so far, up to exemptWorkLimit.
 	exemptWork, exemptWorkLimit int
 	// copyDocument makes a candidate independent of the caller's buffers.
@@ -94,7 +97,10 @@ func (c *Collector) evaluateDocument(document *protocol.Document) error {
 // addMatch requires that the evaluator has the values of document, or their summary.
 func (c *Collector) addMatch(document *protocol.Document, isSummarized bool) (err error) {
 	c.totalCount++
-	if c.buckets.documentNumber++; isSummarized {
+	if len(c.buckets.ranges) > 0 {
+		c.matchChecksum += xxh3.HashStringSeed(string(document.Key), document.SeqNo)
+	}
+	if c.buckets.startDocument(); isSummarized {
 		err = c.evaluator.countAllValues(document, &c.buckets)
 	} else {
 		err = c.evaluator.countBuckets(&c.buckets)
@@ -136,10 +142,13 @@ func (c *Collector) BuildResult() protocol.ReadResult {
 		partial.Refusal, partial.LacksPostings = string(bytes.ToValidUTF8([]byte(err.Error()), nil)), errors.Is(err, ErrLacksPostings)
 	} else {
 		result.Documents, partial.SortKeys = make([]protocol.Document, len(c.top.hits)), make([][]byte, len(c.top.hits))
+		remainingSize := maxRunsSize + maxSortKeysSize // Large hits leave less of a message to the buckets.
 		for i, hit := range c.top.hits {
 			result.Documents[i], partial.SortKeys[i] = hit.Document, hit.SortKey
+			remainingSize -= hit.Document.GetResultSize() + len(hit.SortKey)
 		}
-		result.TotalCount, result.Query.MalformedCount, partial.Aggregations = c.totalCount, c.evaluator.MalformedCount, c.buckets.encodeBuckets()
+		result.TotalCount, result.Query.MalformedCount = c.totalCount, c.evaluator.MalformedCount
+		partial.Aggregations, partial.MatchChecksum = c.buckets.encodeBuckets(min(max(remainingSize, maxMappedKeysSize), maxRunsSize)), c.matchChecksum
 	}
 	result.Query.Partial, _ = proto.Marshal(partial) // It fails only for invalid UTF-8.
 	return result

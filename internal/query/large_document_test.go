@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -67,7 +68,54 @@ func TestTermsOfLargeArraysAreExact(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	const expected = `[[299999,500000,0,1],[3,3,1,1],599995,[599998],600001,[4]]`
 	actual := result.aggregations.Get("[top.buckets.#.key,top.buckets.#.doc_count,top.sum_other_doc_count,last.buckets.#.key,last.sum_other_doc_count,days.buckets.#.doc_count]").Raw
-	if actual != expected || result.passCount < 2 || result.totalCount != len(documents) || len(slices.Compact(result.keys)) != len(documents) {
-		t.Errorf("the buckets are %s after %d passes, with totalCount=%d and the hits %v; expected %s after several, and each document once", actual, result.passCount, result.totalCount, result.keys, expected)
+	if actual != expected || result.passCount != 1 || result.totalCount != len(documents) || len(slices.Compact(result.keys)) != len(documents) {
+		t.Errorf("the buckets are %s after %d passes, with totalCount=%d and the hits %v; expected %s after one, and each document once", actual, result.passCount, result.totalCount, result.keys, expected)
+	}
+}
+
+// formatLongTag returns the source of a document with a distinct keyword of size bytes.
+func formatLongTag(number, size int) string {
+	return fmt.Sprintf(`{"tag":"%06d%s"}`, number, strings.Repeat("x", size-6))
+}
+
+// One pass reads each document at one moment.
+func TestTermsOfLongKeywordsTakeOnePass(t *testing.T) {
+	documents := repeatDocument(80_000, func(i int) string { return formatLongTag(i%60_000, 200) })
+	result, err := executeSearch(referenceMappings, `{"aggs":{"a":{"terms":{"field":"tag.raw","size":2}}}}`, documents, 1)
+	if actual := result.aggregations.Get("a.[buckets.#.doc_count,sum_other_doc_count]").Raw; err != nil || result.passCount != 1 || actual != "[[2,2],79996]" {
+		t.Errorf("the counts are %s after %d passes, expected [[2,2],79996] after one; err=%v", actual, result.passCount, err)
+	}
+}
+
+func TestTermsOfSeveralPassesAreExactOrFail(t *testing.T) {
+	const body = `{"aggs":{"a":{"terms":{"field":"tag.raw","size":1}},"b":{"terms":{"field":"count","missing":1}}}}`
+	documents := repeatDocument(2001, func(i int) string { return formatLongTag(min(i, 1999), 30_000) })
+	for i := range documents {
+		documents[i].routing = fmt.Sprint("P", min(i%10, 1))
+	}
+	result, err := executeSearch(referenceMappings, body, documents, 1)
+	actual := result.aggregations.Get("[a.buckets.#.doc_count,a.sum_other_doc_count,b.buckets.#.doc_count]").Raw
+	if err != nil || result.passCount < 2 || actual != "[[2],1999,[2001]]" {
+		t.Errorf("the counts are %s after %d passes, expected [[2],1999,[2001]] after several; err=%v", actual, result.passCount, err)
+	}
+
+	compiled, encodedPlan, err := compileSearch(referenceMappings, body)
+	testutil.RequireNoError(t, err)
+	merger := compiled.NewMerger(0)
+	for pass := range 2 { // One document is overwritten between the passes, with a key of the second range.
+		collector := query.NewCollector(encodedPlan, 0, query.MaxWork, copyDocument)
+		for _, document := range documents {
+			collector.AddDocument(newDocument("P1", document.id, document.source))
+		}
+		changing := newDocument("P1", "changing", formatLongTag(5000*pass, 10))
+		changing.SeqNo = uint64(pass)
+		collector.AddDocument(changing)
+		testutil.RequireNoError(t, merger.AddResult(&protocol.Index{}, new(collector.BuildResult())))
+		if _, err = merger.FinishPass(); err == nil {
+			encodedPlan, err = merger.AdvancePlan(encodedPlan)
+		}
+	}
+	if !errors.Is(err, query.ErrMatchesChanged) {
+		t.Errorf("err=%v, expected %v", err, query.ErrMatchesChanged)
 	}
 }

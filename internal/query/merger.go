@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +14,11 @@ import (
 // ErrMalformedResult reports a shard's result that does not fit the plan.
 var ErrMalformedResult = errors.New("a shard returned a malformed query result")
 
-var errTooManyTerms = errors.New("the [terms] aggregations count more than about 4 million distinct values; narrow the query")
+// ErrMatchesChanged reports that the passes of a search have read different documents, so that its counts could be wrong.
+var ErrMatchesChanged = errors.New("the [terms] aggregations have more than 32 MiB of distinct values, which take several reads, " +
+	"and the matching documents changed between those; narrow the query, or repeat it")
+
+var errTooManyTerms = errors.New("the [terms] aggregations have too many distinct values; narrow the query")
 
 // Merger combines the results of Collectors, in any order, into the result of one Collector for all their documents.
 type Merger struct {
@@ -30,6 +33,8 @@ type Merger struct {
 	buckets   bucketCounts
 	results   []aggregationResult
 	passCount int
+	// matchChecksum is the sum of the results of the current pass, and firstChecksum that of the first.
+	matchChecksum, firstChecksum uint64
 }
 
 // NewMerger returns a Merger for the best hitCount hits. It accepts the results of any query that is mergeable with q.
@@ -63,20 +68,30 @@ func (m *Merger) AddResult(index *protocol.Index, result *protocol.ReadResult) e
 			}
 		}
 	}
-	for i, buckets := range partial.Aggregations {
-		isInvalid := func(key []byte) bool { return key == nil || !m.query.aggregations[i].field.IsValidValue(key) }
-		if len(buckets.Keys) != len(buckets.Counts) || slices.ContainsFunc(buckets.Keys, isInvalid) {
-			return ErrMalformedResult
-		} else if len(buckets.EndKey) > 0 {
-			m.buckets.lowerEndKey(i, string(buckets.EndKey))
-		}
-		for j, key := range buckets.Keys {
-			if err := m.buckets.addCount(i, key, buckets.Counts[j]); err != nil {
-				return err
-			}
+	m.matchChecksum += partial.MatchChecksum
+	for i, encoded := range partial.Aggregations {
+		if err := m.addBuckets(i, encoded); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (m *Merger) addBuckets(aggregationIndex int, encoded []byte) error {
+	run, endKey, isValid := decodeRun(encoded)
+	if !isValid {
+		return ErrMalformedResult
+	} else if len(endKey) > 0 {
+		m.buckets.lowerEndKey(aggregationIndex, string(endKey))
+	}
+	var previousKey []byte
+	for key := range run.visitBuckets {
+		isOrdered := previousKey == nil && string(key) >= m.buckets.ranges[aggregationIndex].startKey || previousKey != nil && bytes.Compare(previousKey, key) < 0
+		if previousKey = key; !isOrdered || len(key) > fields.MaxKeywordSize || !m.query.aggregations[aggregationIndex].field.IsValidValue(key) {
+			return ErrMalformedResult
+		}
+	}
+	return m.buckets.addRun(aggregationIndex, run)
 }
 
 // GetHits returns the best hits so far, in their order. The caller may replace their documents by copies.
@@ -89,7 +104,7 @@ func (m *Merger) GetHits() ([]Hit, error) {
 func (m *Merger) GetSize() int {
 	const bucketOverheadSize = 64
 	bucketCount, keysSize := m.measureResults()
-	return m.top.keysSize + m.buckets.keysSize + keysSize + bucketOverheadSize*(m.buckets.bucketCount+bucketCount)
+	return m.top.keysSize + m.buckets.keysSize + m.buckets.getRunsSize() + keysSize + bucketOverheadSize*(m.buckets.bucketCount+bucketCount)
 }
 
 func (m *Merger) measureResults() (bucketCount, keysSize int) {
@@ -102,9 +117,14 @@ func (m *Merger) measureResults() (bucketCount, keysSize int) {
 }
 
 // FinishPass follows the last result. Unless the aggregations are complete, all shards must be read again with the
-// plans of AdvancePlan. Those passes change neither the hits nor TotalCount.
+// plans of AdvancePlan. Those passes change neither the hits nor TotalCount, and must have the same matches.
 func (m *Merger) FinishPass() (isComplete bool, err error) {
-	m.passCount, isComplete = m.passCount+1, true
+	if m.passCount == 0 {
+		m.firstChecksum = m.matchChecksum
+	} else if m.matchChecksum != m.firstChecksum {
+		return false, ErrMatchesChanged
+	}
+	m.passCount, m.matchChecksum, isComplete = m.passCount+1, 0, true
 	for i := range m.query.aggregations {
 		if aggregation := &m.query.aggregations[i]; aggregation.rounding != nil && aggregation.minCount == 0 {
 			if err := m.buckets.fillHistogram(i, aggregation); err != nil {
@@ -112,8 +132,9 @@ func (m *Merger) FinishPass() (isComplete bool, err error) {
 			}
 		}
 	}
+	m.buckets.flushAll(maxRunsSize)
 	for i, r := range m.buckets.ranges {
-		m.query.aggregations[i].addBuckets(&m.results[i], r.buckets)
+		m.query.aggregations[i].addBuckets(&m.results[i], r.run)
 		m.buckets.ranges[i] = keyRange{buckets: map[string]*bucket{}, startKey: r.endKey, isTerms: r.isTerms, isFinished: r.endKey == ""}
 		isComplete = isComplete && r.endKey == ""
 	}

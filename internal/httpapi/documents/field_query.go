@@ -3,6 +3,7 @@ package documents
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -92,6 +93,8 @@ func convertQueryError(err error) error {
 		return newParsingError("%v", err)
 	} else if errors.Is(err, query.ErrMalformedResult) {
 		return err
+	} else if errors.Is(err, query.ErrMatchesChanged) {
+		return rest.NewError(http.StatusServiceUnavailable, "search_phase_execution_exception", "%v", err)
 	}
 	return rest.NewArgumentError("%v", err)
 }

@@ -734,14 +734,16 @@ type Partial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each returned document, in ascending order.
 	SortKeys [][]byte `protobuf:"bytes,1,rep,name=sort_keys,json=sortKeys,proto3" json:"sort_keys,omitempty"`
-	// One for each aggregation of the plan.
-	Aggregations []*Buckets `protobuf:"bytes,2,rep,name=aggregations,proto3" json:"aggregations,omitempty"`
+	// An encoded Buckets for each aggregation of the plan.
+	Aggregations [][]byte `protobuf:"bytes,2,rep,name=aggregations,proto3" json:"aggregations,omitempty"`
 	// If it is set, the query exceeded a limit, and has no other result.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Those of Plan.other_shard_numbers that the result does not include.
 	OmittedShardNumbers []uint32 `protobuf:"varint,230,rep,packed,name=omitted_shard_numbers,json=omittedShardNumbers,proto3" json:"omitted_shard_numbers,omitempty"`
 	// The refusal is temporary: a shard has not built any secondary index that the query can use.
 	LacksPostings bool `protobuf:"varint,231,opt,name=lacks_postings,json=lacksPostings,proto3" json:"lacks_postings,omitempty"`
+	// With aggregations, the sum of a hash of each match's key and sequence number. Release 0.5.0 omits it.
+	MatchChecksum uint64 `protobuf:"fixed64,600,opt,name=match_checksum,json=matchChecksum,proto3" json:"match_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,7 +785,7 @@ func (x *Partial) GetSortKeys() [][]byte {
 	return nil
 }
 
-func (x *Partial) GetAggregations() []*Buckets {
+func (x *Partial) GetAggregations() [][]byte {
 	if x != nil {
 		return x.Aggregations
 	}
@@ -809,6 +811,13 @@ func (x *Partial) GetLacksPostings() bool {
 		return x.LacksPostings
 	}
 	return false
+}
+
+func (x *Partial) GetMatchChecksum() uint64 {
+	if x != nil {
+		return x.MatchChecksum
+	}
+	return 0
 }
 
 // Buckets has all buckets with a match, so that sums over shards are exact.
@@ -935,13 +944,14 @@ const file_plan_proto_rawDesc = "" +
 	"\rcalendar_unit\x18\x01 \x01(\tR\fcalendarUnit\x12\x19\n" +
 	"\bfixed_ms\x18\x02 \x01(\x03R\afixedMs\x12\x1b\n" +
 	"\toffset_ms\x18\x03 \x01(\x03R\boffsetMs\x12\x1b\n" +
-	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\"\xd9\x01\n" +
+	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\"\xe9\x01\n" +
 	"\aPartial\x12\x1b\n" +
-	"\tsort_keys\x18\x01 \x03(\fR\bsortKeys\x12:\n" +
-	"\faggregations\x18\x02 \x03(\v2\x16.syncset.query.BucketsR\faggregations\x12\x18\n" +
+	"\tsort_keys\x18\x01 \x03(\fR\bsortKeys\x12\"\n" +
+	"\faggregations\x18\x02 \x03(\fR\faggregations\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x123\n" +
 	"\x15omitted_shard_numbers\x18\xe6\x01 \x03(\rR\x13omittedShardNumbers\x12&\n" +
-	"\x0elacks_postings\x18\xe7\x01 \x01(\bR\rlacksPostings\"O\n" +
+	"\x0elacks_postings\x18\xe7\x01 \x01(\bR\rlacksPostings\x12&\n" +
+	"\x0ematch_checksum\x18\xd8\x04 \x01(\x06R\rmatchChecksum\"O\n" +
 	"\aBuckets\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x18\n" +
@@ -1002,12 +1012,11 @@ var file_plan_proto_depIdxs = []int32{
 	3,  // 8: syncset.query.Filter.should:type_name -> syncset.query.Filter
 	5,  // 9: syncset.query.Condition.ranges:type_name -> syncset.query.Range
 	8,  // 10: syncset.query.Aggregation.interval:type_name -> syncset.query.Interval
-	10, // 11: syncset.query.Partial.aggregations:type_name -> syncset.query.Buckets
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_plan_proto_init() }
