@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -95,10 +96,13 @@ func (b *rangeBuilder) computeBoundary(value gjson.Result, isAbove bool) (bounda
 			return nil, err
 		}
 	case b.field.IsInteger():
-		whole, fraction, isInRange := b.field.ParseInteger(text)
-		boundary, isValid, isAbove = fields.AppendInteger(nil, whole), isInRange, fraction > 0 || fraction == 0 && isAbove
+		if value.Type == gjson.Number && strings.ContainsAny(text, ".eE") { // OpenSearch takes the shortest text of the nearest double.
+			text = strconv.FormatFloat(value.Num, 'e', -1, 64)
+		}
+		whole, fractionSign, isInRange := b.field.ParseInteger(text, true)
+		boundary, isValid, isAbove = fields.AppendInteger(nil, whole), isInRange, fractionSign > 0 || fractionSign == 0 && isAbove
 	default:
-		boundary, isValid = b.field.ParseValue(text)
+		boundary, isValid = b.field.ParseValue(text, value.Type == gjson.String)
 	}
 	if !isValid {
 		return nil, newValueError(b.field, value)
@@ -116,7 +120,7 @@ func (b *rangeBuilder) parseValue(value gjson.Result) ([]byte, error) {
 	if b.field.Format != nil {
 		return b.computeBoundary(value, false)
 	}
-	parsed, isValid := b.field.RemoveRounding().ParseValue(b.getText(value))
+	parsed, isValid := b.field.RemoveRounding().ParseValue(b.getText(value), value.Type == gjson.String)
 	if !isValid {
 		return nil, newValueError(b.field, value)
 	}

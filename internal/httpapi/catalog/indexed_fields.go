@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
@@ -41,14 +42,25 @@ func (s Settings) GetResponseValue(name string) any {
 	return s[name]
 }
 
-func (d *Definition) validateIndexedFields() error {
+// versionDatePatterns allows secondary indexes of dates whose format release 0.5.0 lacks. It would use none of that index's.
+const versionDatePatterns = cluster.Version6
+
+func (d *Definition) validateIndexedFields(state *cluster.State) error {
 	text := d.Settings[SettingIndexedFields]
 	if text == "" {
 		return nil
 	}
 	mappings, _ := mapping.Parse(jsonvalue.View(d.Mappings)) // An earlier release may have stored invalid fields.
-	if _, err := postings.ParseSetting(text, mappings); err != nil {
+	definitions, err := postings.ParseSetting(text, mappings)
+	if err != nil {
 		return rest.NewArgumentError("%v", err)
+	}
+	for _, definition := range definitions {
+		for _, field := range definition.Fields {
+			if field.Format != nil && !field.Format.IsKnownToVersion5() {
+				return rest.RequireVersion(state, versionDatePatterns, "a secondary index of the date format ["+field.DateFormat+"]")
+			}
+		}
 	}
 	return nil
 }

@@ -1,6 +1,11 @@
 package dates
 
 import (
+	"errors"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +47,12 @@ func TestEvaluateMath(t *testing.T) {
 		{"date_time", "", "2026-01-07T14:15:00.5+01", false, "2026-01-07T13:15:00.500Z"},
 		{"date", "", "2026-1-7", false, "2026-01-07T00:00:00.000Z"},
 		{"d MMM yyyy h:mm a", "", "7 Jan 2026 2:15 PM", true, "2026-01-07T14:15:59.999Z"},
+		{"yyyy-MM-dd'T'HH:mm:ssX", "", "2026-01-07T15:30:00+0530", false, "2026-01-07T10:00:00.000Z"},
+		{"yyyyMMddHHmmssSSS", "", "20260107141500250", false, "2026-01-07T14:15:00.250Z"},
+		{"yyyy[-MM]", oslo, "2026", false, "2025-12-31T23:00:00.000Z"},
+		{"date_time", "", "2026-01-07T14:15:00Z", false, "2026-01-07T14:15:00.000Z"},
+		{"d MMMM yyyy", "", "7 January 2026", false, "2026-01-07T00:00:00.000Z"},
+		{defaultFormat, "", "2026-01-07T14:15:00+01:00:30", false, "2026-01-07T13:14:30.000Z"},
 		{"strict_date", "", "2026-1-7", false, ""},
 		{"yyyy-MM-dd HH:mm:ss", "", "2026-01-07 14:15:00.5", false, ""},
 		{"yyyy-MM-dd HH:mm:ss", "", "2026-01-07 4:15:00", false, ""},
@@ -67,16 +78,78 @@ func TestEvaluateMath(t *testing.T) {
 }
 
 func TestUnsupportedFormatsAndZonesAreRefused(t *testing.T) {
-	for _, format := range []string{"", "yyyy||", "week_date", "HH:mm", "yyyy-DDD", "yyyy'1'MM", "yyyyMMddHHmmssSSS", "YYYY-MM-dd", "yyyy[-MM]", "yyyyé"} {
+	for _, format := range []string{"", "yyyy||", "week_date", "HH:mm", "yyyy-DDD", "yy-MM", "yyyy-dd", "YYYY-MM-dd", "yyyy]", "yyyy'", "yyyy{1,2}", "yyyy z", "yyyy-MM-ddd", "yyyy SSSSSSSSSS"} {
 		if _, err := ParseFormat(format); err == nil {
 			t.Errorf("format %q was accepted", format)
 		}
 	}
-	for _, zone := range []string{"Local", "Europe", "Europe/../UTC", "/etc/localtime", "+19:00", "+1", "Mars/Olympus"} {
+	for _, zone := range []string{"Local", "Europe", "Europe/../UTC", "/etc/localtime", "+19:00", "+1:00", "UTC+", "Mars/Olympus"} {
 		if _, err := LoadZone(zone); err == nil {
 			t.Errorf("time zone %q was accepted", zone)
 		}
 	}
+}
+
+func TestNamedFormatsCompile(t *testing.T) {
+	for _, texts := range append(slices.Collect(maps.Values(namedPatterns)), slices.Collect(maps.Values(fallbackPatterns))) {
+		for _, text := range texts {
+			_, err := compilePattern(text, true)
+			testutil.RequireNoError(t, err)
+		}
+	}
+}
+
+func TestFormatsOfVersion5AreRecognized(t *testing.T) {
+	for text, expected := range map[string]bool{
+		DefaultFormat: true, "EEE, d MMM yyyy'T'HH:mm:ss.SSSXXX||strict_basic_date": true, "date||rfc3339_lenient": false,
+		"yyyy[-MM]": false, "yyyyMMddHHmmssSSS": false, "yyyy-MM-dd H": false, "yyyy XXXX": false, "dateTime": false,
+	} {
+		format, err := ParseFormat(text)
+		if testutil.RequireNoError(t, err); format.IsKnownToVersion5() != expected {
+			t.Errorf("IsKnownToVersion5 of %q is %t", text, !expected)
+		}
+	}
+}
+
+// Package time reads ZONEINFO once, so this test runs again in a process whose database has Asia/Almaty at +11:00.
+func TestZonesAreIndependentOfTheHost(t *testing.T) {
+	if os.Getenv("SYNCSET_TEST_HAS_OTHER_ZONES") == "" {
+		directory := t.TempDir()
+		data := slices.Concat([]byte("TZif"), make([]byte, 35), []byte{1, 0, 0, 0, 4, 0, 0, 0x9a, 0xb0, 0, 0}, []byte("+11\x00"))
+		testutil.RequireNoError(t, errors.Join(os.Mkdir(directory+"/Asia", 0o700), os.WriteFile(directory+"/Asia/Almaty", data, 0o600)))
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+		command.Env = append(os.Environ(), "SYNCSET_TEST_HAS_OTHER_ZONES=1", "ZONEINFO="+directory)
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	hostZone, hostError := time.LoadLocation("Asia/Almaty")
+	zone, err := LoadZone("Asia/Almaty")
+	testutil.RequireNoError(t, errors.Join(hostError, err))
+	instant := time.UnixMilli(parseISO(t, "2026-01-07T00:00:00Z"))
+	if offset, hostOffset := getOffset(instant.In(zone)), getOffset(instant.In(hostZone)); offset != 5*time.Hour || hostOffset != 11*time.Hour {
+		t.Errorf("the offset is %s and the host's %s, expected 5h and 11h", offset, hostOffset)
+	}
+}
+
+func TestEveryZoneIsFoundByItsName(t *testing.T) {
+	for _, listed := range listZones() {
+		if name, zone := findZonePrefix(listed.name + "]"); zone == nil || name != listed.name || zone.String() != name {
+			t.Errorf("the zone of %q is %v, with the name %q", listed.name, zone, name)
+		}
+	}
+}
+
+func FuzzParseDate(f *testing.F) {
+	f.Add(DefaultFormat, "2026-01-07T14:15:00.5UTC+01:00")
+	f.Add("EEEE yyyyMMdd['T'hh:mm a XVV]||date_time", "Wed 20260107T02:15 PM +01Europe/Oslo")
+	f.Fuzz(func(_ *testing.T, formatText, text string) {
+		if format, err := ParseFormat(formatText); err == nil {
+			date, _ := format.ParseDate(text)
+			format.FormatDate(date, time.FixedZone("", -3723))
+		}
+	})
 }
 
 func TestBucketsAroundTransitions(t *testing.T) {

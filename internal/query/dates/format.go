@@ -2,6 +2,7 @@ package dates
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -17,10 +18,12 @@ const DefaultFormat = "strict_date_optional_time||epoch_millis"
 // Format is a list of alternative date formats. The first one prints.
 type Format struct {
 	text         string
-	alternatives []alternative
+	printer      notation
+	alternatives []notation
 }
 
-type alternative interface {
+// notation is one way to write a date.
+type notation interface {
 	// parseDate reads text in zone, unless it has its own. With roundsUp, omitted parts of the time of day get their highest values.
 	parseDate(text string, zone *time.Location, roundsUp bool) (date int64, isValid bool)
 	formatDate(instant time.Time) string
@@ -32,25 +35,41 @@ func ParseFormat(text string) (*Format, error) {
 		return nil, fmt.Errorf("date format has %d bytes, expected at most %d", len(text), maxFormatLength)
 	}
 	format := &Format{text: text}
-	for name := range strings.SplitSeq(text, "||") {
-		var parsed alternative
-		switch baseName := strings.TrimPrefix(name, "strict_"); {
-		case name == "epoch_millis":
-			parsed = epochFormat{}
-		case name == "epoch_second":
-			parsed = epochFormat{isInSeconds: true}
-		case baseName == "date_optional_time" || name == "strict_date_optional_time_nanos" || name == "iso8601":
-			parsed = isoFormat{isStrict: name != "date_optional_time"}
-		default:
-			pattern, err := parsePattern(name)
+	var fallbacks []notation
+	// Elasticsearch 6 marked the patterns of java.time with a leading 8.
+	for name := range strings.SplitSeq(strings.TrimPrefix(text, "8"), "||") {
+		notations := findNamedFormat(name)
+		if notations == nil {
+			compiled, err := compilePattern(name, false)
 			if err != nil {
 				return nil, err
 			}
-			parsed = pattern
+			notations = []notation{compiled, compiled}
 		}
-		format.alternatives = append(format.alternatives, parsed)
+		if fallback, hasFallback := fallbackPatterns[name]; hasFallback {
+			compiled, _ := compilePattern(fallback, true)
+			fallbacks = append(fallbacks, compiled)
+		}
+		if format.alternatives = append(format.alternatives, notations[1:]...); format.printer == nil {
+			format.printer = notations[0]
+		}
 	}
+	format.alternatives = append(format.alternatives, fallbacks...)
 	return format, nil
+}
+
+var version5PatternExpression = regexp.MustCompile(`^(yyyy|uuuu|M{1,4}|dd?|E{1,4}|HH|hh?|a|mm?|ss?|[.,]S+|X{1,3}|xxx?|Z{1,3}|[-/:.,+ ]|'[-/:.,+ TZ]+')*$`)
+var version5ExcludedExpression = regexp.MustCompile(`(^|[^E])EE($|[^E])|[.,](S{4,5}|S{7,8})($|[^S])|XXXX|xxxx|ZZZZ|''`)
+
+// IsKnownToVersion5 reports whether release 0.5.0 accepts the format.
+func (f *Format) IsKnownToVersion5() bool {
+	for name := range strings.SplitSeq(f.text, "||") {
+		isKnownName := getNamedFormats()[name] != nil && name != "rfc3339_lenient"
+		if !isKnownName && (!version5PatternExpression.MatchString(name) || version5ExcludedExpression.MatchString(name)) {
+			return false
+		}
+	}
+	return true
 }
 
 // GetAlternativeCount returns the most attempts that ParseDate makes.
@@ -72,14 +91,11 @@ func (f *Format) parseInZone(text string, zone *time.Location, roundsUp bool) (d
 
 // FormatDate prints date in zone.
 func (f *Format) FormatDate(date int64, zone *time.Location) string {
-	return f.alternatives[0].formatDate(time.UnixMilli(date).In(zone))
+	return f.printer.formatDate(time.UnixMilli(date).In(zone))
 }
 
-// completeWallTime returns the date of wallTime in zone. precision is the last part of the time of day that its text had.
-func completeWallTime(wallTime time.Time, zone *time.Location, precision time.Duration, roundsUp bool) int64 {
-	if roundsUp {
-		wallTime = wallTime.Add(precision - time.Nanosecond)
-	}
+// convertWallTime returns the date of wallTime in zone.
+func convertWallTime(wallTime time.Time, zone *time.Location) int64 {
 	if zone == time.UTC {
 		return wallTime.UnixMilli()
 	}

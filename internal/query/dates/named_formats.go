@@ -2,18 +2,20 @@ package dates
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
 const (
-	digits         = "0123456789"
-	timeCharacters = digits + ":.,"
-	day            = 24 * time.Hour
+	digits = "0123456789"
+	day    = 24 * time.Hour
 )
 
-// epochFormat is epoch_millis or epoch_second. As in OpenSearch, a query's time zone makes such a number a wall time.
+// epochFormat is epoch_millis or epoch_second. As in OpenSearch, a query's time zone makes such a number a wall time,
+// and the fraction of a second counts forward also from a negative number.
 type epochFormat struct{ isInSeconds bool }
 
 func (f epochFormat) parseDate(text string, zone *time.Location, roundsUp bool) (int64, bool) {
@@ -22,94 +24,118 @@ func (f epochFormat) parseDate(text string, zone *time.Location, roundsUp bool) 
 	if err != nil || whole[0] == '+' || strings.Trim(fraction, digits) != "" {
 		return 0, false
 	}
-	isNegative := whole[0] == '-'
 	if f.isInSeconds {
 		if date >= math.MaxInt64/1000 || date <= math.MinInt64/1000 {
 			return 0, false
 		}
-		fraction += "000"
-		milliseconds, _ := strconv.ParseInt(fraction[:3], 10, 64)
-		if isNegative {
-			milliseconds = -milliseconds
-		}
 		if roundsUp && !hasFraction {
-			milliseconds = 999
+			fraction = "999"
 		}
-		date, fraction = 1000*date+milliseconds, fraction[3:]
-	}
-	if isNegative && strings.Trim(fraction, "0") != "" && date > math.MinInt64 {
+		date = 1000*date + convertDigits((fraction + "000")[:3])
+	} else if whole[0] == '-' && strings.Trim(fraction, "0") != "" && date > math.MinInt64 {
 		date--
 	}
-	if zone == time.UTC {
-		return date, true
-	}
-	return completeWallTime(time.UnixMilli(date).UTC(), zone, time.Millisecond, false), true
+	return convertWallTime(time.UnixMilli(date).UTC(), zone), true
 }
 
 func (f epochFormat) formatDate(instant time.Time) string {
 	if f.isInSeconds {
-		return strconv.FormatFloat(float64(instant.UnixMilli())/1000, 'f', -1, 64)
+		return strconv.FormatInt(instant.Unix(), 10) + instant.Format(".999")
 	}
 	return strconv.FormatInt(instant.UnixMilli(), 10)
 }
 
-// isoFormat is date_optional_time: a year, and then any leading part of the rest of an ISO 8601 time, with an optional zone.
-type isoFormat struct{ isStrict bool }
-
-// The layouts are indexed by the number of separators in the text. The precisions are those of the time layouts.
-var (
-	isoDateLayouts = [...]string{"2006", "2006-1", "2006-1-2"}
-	isoTimeLayouts = [...]string{"15", "15:4", "15:4:5"}
-	isoPrecisions  = [...]time.Duration{time.Hour, time.Minute, time.Second}
+// The parts of namedPatterns.
+const (
+	strictDate, lenientDate = "uuuu[-MM[-dd]]", "u{1,5}[-M{1,2}[-d{1,2}]]"
+	lenientMinute           = lenientDate + "'T'H{1,2}:m{1,2}"
+	strictSecond            = strictDate + "'T'HH:mm:ss"
+	basicSecond             = "u{4,4}MMdd'T'HHmmss"
+	namedFraction           = ".S{1,9}"
+	optionalFraction        = "[.S{1,9}][,S{1,9}]"
+	optionalZone            = "[VV][X]"
+	optionalOffset          = "[XXX][X]"
+	isoPrinter              = strictSecond + ".SSSXXX"
 )
 
-func (f isoFormat) parseDate(text string, zone *time.Location, roundsUp bool) (int64, bool) {
-	dateText, timeText, _ := strings.Cut(text, "T")
-	dashCount := strings.Count(dateText, "-")
-	if dashCount >= len(isoDateLayouts) || f.isStrict && len(dateText) != len("2006")+len("-01")*dashCount {
-		return 0, false
-	}
-	wallTime, err := time.Parse(isoDateLayouts[dashCount], dateText)
-	if err != nil || timeText == "" {
-		return completeWallTime(wallTime, zone, day, roundsUp), err == nil
-	}
-	if zoneName := strings.TrimLeft(timeText, timeCharacters); zoneName != "" {
-		timeText = strings.TrimSuffix(timeText, zoneName)
-		if zone = findZone(zoneName); zone == nil {
-			return 0, false
+// namedPatterns has OpenSearch's names for calendar dates. The first pattern of each prints, and the others parse.
+var namedPatterns = map[string][]string{
+	"basic_date":                       {"u{4,4}MMdd", "u{1,4}M{1,2}d{1,2}"},
+	"basic_date_time":                  {basicSecond + ".SSSXXX", basicSecond + namedFraction + "VV", basicSecond + namedFraction + "X"},
+	"basic_date_time_no_millis":        {basicSecond + "XXX", basicSecond + "VV", basicSecond + "X"},
+	"date":                             {strictDate, lenientDate},
+	"date_hour":                        {strictDate + "'T'HH", lenientDate + "'T'H{1,2}"},
+	"date_hour_minute":                 {strictDate + "'T'HH:mm", lenientMinute},
+	"date_hour_minute_second":          {strictSecond, lenientMinute + ":s{1,2}"},
+	"date_hour_minute_second_fraction": {strictSecond + ".SSS", lenientMinute + ":s{1,2}" + namedFraction},
+	"date_hour_minute_second_millis":   {strictSecond + ".SSS", lenientMinute + ":s{1,2}.S{1,3}"},
+	"date_optional_time":               {isoPrinter, lenientDate + "['T'[H{1,2}[:m{1,2}[:s{1,2}]" + optionalFraction + optionalZone + "]]]"},
+	"date_time":                        {isoPrinter, lenientMinute + "[:s{1,2}" + namedFraction + "]XXX", lenientMinute + "[:s{1,2}" + namedFraction + "]X"},
+	"date_time_no_millis":              {strictSecond + "VV", lenientMinute + "[:s{1,2}][VV]", lenientMinute + "[:s{1,2}]X"},
+	"iso8601":                          {isoPrinter, strictDate + "['T'[HH[:mm[:ss" + optionalFraction + "]]]" + optionalZone + "]"},
+	"year":                             {"u{1,18}", "u{1,18}"},
+	"year_month":                       {"uuuu-MM", "u{1,18}-M"},
+	"year_month_day":                   {strictDate, "u{1,18}-M-d"},
+	"rfc3339_lenient": {
+		isoPrinter, "u{4,4}[-MM[-dd]]", "u{4,4}-MM-dd['T']['t'][ ]HH:mm[:ss" + optionalFraction + "]XXX", "u{4,4}-MM-dd['T']['t'][ ]HH:mm[:ss" + optionalFraction + "]'z'",
+	},
+
+	"strict_date":                             {strictDate, "uuuu-MM-dd"},
+	"strict_date_hour":                        {strictDate + "'T'HH", "uuuu-MM-dd'T'HH"},
+	"strict_date_hour_minute":                 {strictDate + "'T'HH:mm", "uuuu-MM-dd'T'HH:mm"},
+	"strict_date_hour_minute_second":          {strictSecond, "uuuu-MM-dd'T'HH:mm:ss"},
+	"strict_date_hour_minute_second_fraction": {strictSecond + ".SSS", strictSecond + namedFraction},
+	"strict_date_hour_minute_second_millis":   {strictSecond + ".SSS", strictSecond + namedFraction},
+	"strict_date_optional_time":               {isoPrinter, strictDate + "['T'[HH[:mm[:ss" + optionalFraction + "]]" + optionalZone + "]]"},
+	"strict_date_optional_time_nanos":         {isoPrinter, strictDate + "['T'HH:mm:ss" + optionalFraction + optionalZone + "]"},
+	"strict_date_time":                        {isoPrinter, strictSecond + "[" + namedFraction + "]VV", strictSecond + "[" + namedFraction + "]X"},
+	"strict_date_time_no_millis":              {strictSecond + "XXX", strictSecond + "VV", strictSecond + "X"},
+	"strict_year":                             {"uuuu", "uuuu"},
+	"strict_year_month":                       {"uuuu-MM", "uuuu-MM"},
+	"strict_year_month_day":                   {strictDate, strictDate},
+}
+
+// resolverStyles has the names that are not styleStrict, despite their prefix.
+var resolverStyles = map[string]resolverStyle{
+	"strict_date": styleLenient, "strict_date_hour": styleSmart, "strict_date_hour_minute": styleSmart, "strict_date_hour_minute_second": styleSmart,
+}
+
+// fallbackPatterns accept values that OpenSearch refuses, such as a date_time without a fraction, because stored documents
+// may have them. They apply if no alternative of a format matches.
+var fallbackPatterns = map[string]string{
+	"basic_date_time":                         basicSecond + optionalFraction + optionalOffset,
+	"date_hour_minute_second_fraction":        lenientMinute + ":s{1,2}" + optionalFraction,
+	"date_hour_minute_second_millis":          lenientMinute + ":s{1,2}" + optionalFraction,
+	"date_optional_time":                      lenientDate + "'T'H{1,2}" + optionalZone,
+	"date_time":                               lenientMinute + ":s{1,2}" + optionalFraction + optionalOffset,
+	"strict_date_hour_minute_second_fraction": strictSecond + optionalFraction,
+	"strict_date_hour_minute_second_millis":   strictSecond + optionalFraction,
+	"strict_date_optional_time_nanos":         strictDate + "'T'HH[:mm]" + optionalZone,
+}
+
+// getNamedFormats returns the notation that prints, and then those that parse, by name.
+var getNamedFormats = sync.OnceValue(func() map[string][]notation {
+	milliseconds, seconds := epochFormat{}, epochFormat{isInSeconds: true}
+	formats := map[string][]notation{"epoch_millis": {milliseconds, milliseconds}, "epoch_second": {seconds, seconds}}
+	for name, texts := range namedPatterns {
+		for _, text := range texts {
+			compiled, _ := compilePattern(text, true) // A test compiles each.
+			compiled.style = resolverStyles[name]
+			formats[name] = append(formats[name], compiled)
 		}
 	}
-	wholeLength := strings.IndexAny(timeText, ".,")
-	hasFraction, colonCount := wholeLength >= 0, strings.Count(timeText, ":")
-	if !hasFraction {
-		wholeLength = len(timeText)
+	for _, name := range []string{"basic_date", "basic_date_time", "basic_date_time_no_millis"} {
+		formats["strict_"+name] = formats[name] // OpenSearch lacks these names, but stored mappings may have them.
 	}
-	if colonCount >= len(isoTimeLayouts) || len(timeText)-wholeLength > len(".123456789") || f.isStrict && wholeLength != len("15")+len(":04")*colonCount {
-		return 0, false
+	return formats
+})
+
+var capitalExpression = regexp.MustCompile(`[A-Z]`)
+
+// findNamedFormat also accepts the deprecated names in camel case. It returns nil for a pattern.
+func findNamedFormat(name string) []notation {
+	if notations := getNamedFormats()[name]; notations != nil || strings.ContainsAny(name, " -/:") {
+		return notations
 	}
-	timeOfDay, err := time.Parse(isoTimeLayouts[colonCount], timeText)
-	wallTime = wallTime.Add(timeOfDay.Sub(timeOfDay.Truncate(day)))
-	return completeWallTime(wallTime, zone, isoPrecisions[colonCount], roundsUp && !hasFraction), err == nil
-}
-
-func (isoFormat) formatDate(instant time.Time) string {
-	return instant.Format("2006-01-02T15:04:05.000Z07:00")
-}
-
-// namedPatterns has the other formats that OpenSearch names. Each name also exists with the prefix strict_.
-var namedPatterns = map[string]string{
-	"basic_date":                       "yyyyMMdd",
-	"basic_date_time":                  "yyyyMMdd'T'HHmmss.SSSXXX",
-	"basic_date_time_no_millis":        "yyyyMMdd'T'HHmmssXXX",
-	"date":                             "yyyy-MM-dd",
-	"date_hour":                        "yyyy-MM-dd'T'HH",
-	"date_hour_minute":                 "yyyy-MM-dd'T'HH:mm",
-	"date_hour_minute_second":          "yyyy-MM-dd'T'HH:mm:ss",
-	"date_hour_minute_second_fraction": "yyyy-MM-dd'T'HH:mm:ss.SSS",
-	"date_hour_minute_second_millis":   "yyyy-MM-dd'T'HH:mm:ss.SSS",
-	"date_time":                        "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-	"date_time_no_millis":              "yyyy-MM-dd'T'HH:mm:ssXXX",
-	"year":                             "yyyy",
-	"year_month":                       "yyyy-MM",
-	"year_month_day":                   "yyyy-MM-dd",
+	return getNamedFormats()[strings.ToLower(capitalExpression.ReplaceAllString(name, "_$0"))]
 }

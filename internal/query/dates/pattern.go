@@ -2,104 +2,204 @@ package dates
 
 import (
 	"fmt"
-	"regexp"
+	"strconv"
 	"strings"
-	"time"
 )
 
-// patternFormat is a pattern of Java's DateTimeFormatter, translated to a layout of package time.
-type patternFormat struct {
-	layout    string
-	precision time.Duration
-	hasZone   bool
-	// lenientLayouts is set for a named format, whose fraction has any length and whose offset has any form.
-	lenientLayouts []string
-	// hasFixedWidths is unset if a field accepts a leading zero that it does not print.
-	hasFixedWidths bool
-}
+// dateField is a part of a date that a pattern can read.
+type dateField uint8
 
-// layoutElements translates the runs of pattern letters.
-var layoutElements = map[string]string{
-	"yyyy": "2006", "uuuu": "2006", "M": "1", "MM": "01", "MMM": "Jan", "MMMM": "January", "d": "2", "dd": "02", "E": "Mon", "EEE": "Mon", "EEEE": "Monday",
-	"HH": "15", "h": "3", "hh": "03", "a": "PM", "m": "4", "mm": "04", "s": "5", "ss": "05",
-	"S": "0", "SS": "00", "SSS": "000", "SSSSSS": "000000", "SSSSSSSSS": "000000000",
-	"X": "Z07", "XX": "Z0700", "XXX": "Z07:00", "xx": "-0700", "xxx": "-07:00", "Z": "-0700", "ZZ": "-0700", "ZZZ": "-0700",
-}
-
-var (
-	letterPrecisions = map[byte]time.Duration{'H': time.Hour, 'h': time.Hour, 'm': time.Minute, 's': time.Second, 'S': time.Nanosecond}
-	// literalPattern matches the text that package time cannot mistake for an element of a layout.
-	literalPattern = regexp.MustCompile(`^[-/:.,+ TZ]$`)
+const (
+	fieldYear dateField = iota
+	fieldYearOfEra
+	fieldMonth
+	fieldDay
+	fieldDayOfWeek
+	fieldHalfOfDay
+	fieldHour
+	// fieldClockHour is 1 to 24, fieldHalfDayHour 0 to 11, and fieldHalfDayClockHour 1 to 12.
+	fieldClockHour
+	fieldHalfDayHour
+	fieldHalfDayClockHour
+	fieldMinute
+	fieldSecond
+	fieldNanosecond
+	fieldOffset
+	// fieldZone has an offset in seconds, unless the zone has a name.
+	fieldZone
+	fieldCount
 )
 
-func parsePattern(name string) (*patternFormat, error) {
-	pattern, isNamed := namedPatterns[strings.TrimPrefix(name, "strict_")]
-	if !isNamed {
-		pattern = name
+type elementKind uint8
+
+const (
+	kindLiteral elementKind = iota
+	kindNumber
+	kindName
+	kindOffset
+	kindZone
+	kindOptional
+)
+
+// element is one step of a pattern. Its kind determines which other fields apply.
+type element struct {
+	kind  elementKind
+	field dateField
+	// minWidth and maxWidth count the digits of a number, or the parts of an offset.
+	minWidth, maxWidth int
+	// reservedWidth counts the digits that a number leaves to the fixed-width numbers that directly follow it.
+	reservedWidth int
+	// needsPlusSign is set for a year that has a plus sign exactly if it is longer than minWidth.
+	needsPlusSign bool
+	// text is a literal, or the spelling of a zero offset. separator is between the parts of an offset.
+	text, separator string
+	// names are the spellings of the values from 1 on. The root locale has no fullNames, so those are only read.
+	names, fullNames []string
+	children         []element
+}
+
+const maxNumberWidth = 18
+
+var numberFields = map[byte]dateField{
+	'u': fieldYear, 'y': fieldYearOfEra, 'M': fieldMonth, 'L': fieldMonth, 'd': fieldDay, 'H': fieldHour, 'k': fieldClockHour,
+	'K': fieldHalfDayHour, 'h': fieldHalfDayClockHour, 'm': fieldMinute, 's': fieldSecond, 'S': fieldNanosecond,
+}
+
+// newNameElement also reads the full names if isFull is set.
+func newNameElement(field dateField, isFull bool) element {
+	const abbreviationLength = 3
+	names := "January February March April May June July August September October November December"
+	if field == fieldDayOfWeek {
+		names = "Sunday Monday Tuesday Wednesday Thursday Friday Saturday"
 	}
-	format := &patternFormat{precision: day, hasFixedWidths: !isNamed || strings.HasPrefix(name, "strict_")}
-	isSupported := strings.Contains(pattern, "yyyy") || strings.Contains(pattern, "uuuu")
-	for isQuoted := false; pattern != "" && isSupported; {
-		run := pattern[:len(pattern)-len(strings.TrimLeft(pattern, pattern[:1]))]
-		element, isElement := layoutElements[run]
-		switch {
-		case run == "'":
-			isQuoted = !isQuoted
-		case isElement && !isQuoted:
-			isSupported = run[0] != 'S' || strings.HasSuffix(format.layout, ".") || strings.HasSuffix(format.layout, ",")
-			format.layout += element
-			format.hasZone = format.hasZone || strings.ContainsAny(run, "XxZ")
-			format.hasFixedWidths = format.hasFixedWidths && (len(run) > 1 || !strings.ContainsAny(run, "Mdhms"))
-			if precision, isTimeOfDay := letterPrecisions[run[0]]; isTimeOfDay {
-				format.precision = min(format.precision, precision)
-			}
+	e := element{kind: kindName, field: field}
+	for name := range strings.FieldsSeq(names) {
+		if e.names = append(e.names, name[:abbreviationLength]); isFull {
+			e.fullNames = append(e.fullNames, name)
+		}
+	}
+	return e
+}
+
+func newOffsetElement(minPartCount, maxPartCount int, separator, zeroText string) element {
+	return element{kind: kindOffset, field: fieldOffset, minWidth: minPartCount, maxWidth: maxPartCount, separator: separator, text: zeroText}
+}
+
+// otherElements has the runs of pattern letters that are no numbers.
+var otherElements = map[string]element{
+	"MMM": newNameElement(fieldMonth, false), "MMMM": newNameElement(fieldMonth, true), "LLL": newNameElement(fieldMonth, false), "LLLL": newNameElement(fieldMonth, true),
+	"E": newNameElement(fieldDayOfWeek, false), "EE": newNameElement(fieldDayOfWeek, false), "EEE": newNameElement(fieldDayOfWeek, false), "EEEE": newNameElement(fieldDayOfWeek, true),
+	"a": {kind: kindName, field: fieldHalfOfDay, names: []string{"AM", "PM"}}, "VV": {kind: kindZone, field: fieldZone},
+	"X": newOffsetElement(1, 2, "", "Z"), "XX": newOffsetElement(2, 2, "", "Z"), "XXX": newOffsetElement(2, 2, ":", "Z"),
+	"XXXX": newOffsetElement(2, 3, "", "Z"), "XXXXX": newOffsetElement(2, 3, ":", "Z"), "ZZZZZ": newOffsetElement(2, 3, ":", "Z"),
+	"x": newOffsetElement(1, 2, "", "+00"), "xx": newOffsetElement(2, 2, "", "+0000"), "xxx": newOffsetElement(2, 2, ":", "+00:00"),
+	"xxxx": newOffsetElement(2, 3, "", "+0000"), "xxxxx": newOffsetElement(2, 3, ":", "+00:00"),
+	"Z": newOffsetElement(2, 2, "", "+0000"), "ZZ": newOffsetElement(2, 2, "", "+0000"), "ZZZ": newOffsetElement(2, 2, "", "+0000"),
+}
+
+// resolverStyle says how a pattern treats a part beyond its range, as Java's ResolverStyle does.
+type resolverStyle uint8
+
+const (
+	styleStrict resolverStyle = iota
+	// styleSmart takes a day up to 31 for the last of a shorter month, and 24:00 for the next midnight.
+	styleSmart
+	// styleLenient carries a month or a day over into the next longer part.
+	styleLenient
+)
+
+// pattern is a pattern of Java's DateTimeFormatter, in the root locale.
+type pattern struct {
+	elements []element
+	style    resolverStyle
+}
+
+type patternCompiler struct {
+	remaining string
+	// allowsWidths permits a suffix such as {1,2} on a letter, which gives its range of digits. Java reserves braces.
+	allowsWidths bool
+	usedFields   [fieldCount]bool
+	isValid      bool
+}
+
+// compilePattern requires a four-digit year, and a month for a day.
+func compilePattern(text string, allowsWidths bool) (*pattern, error) {
+	c := patternCompiler{remaining: text, allowsWidths: allowsWidths, isValid: true}
+	elements := c.compileSection()
+	hasYear := c.usedFields[fieldYear] || c.usedFields[fieldYearOfEra]
+	if !c.isValid || c.remaining != "" || !hasYear || c.usedFields[fieldDay] && !c.usedFields[fieldMonth] {
+		return nil, fmt.Errorf("date format [%s] is not supported by syncset", text)
+	}
+	return &pattern{elements, styleStrict}, nil
+}
+
+// compileSection stops at a closing bracket.
+func (c *patternCompiler) compileSection() (elements []element) {
+	for c.isValid && c.remaining != "" && c.remaining[0] != ']' {
+		switch first := c.remaining[0]; {
+		case first == '[':
+			c.remaining = c.remaining[1:]
+			elements = append(elements, element{kind: kindOptional, children: c.compileSection()})
+			c.remaining = strings.TrimPrefix(c.remaining, "]")
+		case first == '\'':
+			elements = append(elements, element{text: c.readQuotedText()})
+		case 'a' <= first && first <= 'z' || 'A' <= first && first <= 'Z':
+			elements = append(elements, c.compileLetters())
+			c.usedFields[elements[len(elements)-1].field] = true
 		default:
-			run = pattern[:1]
-			isSupported = literalPattern.MatchString(run) && (isQuoted || !strings.ContainsAny(run, "TZ"))
-			format.layout += run
-		}
-		pattern = pattern[len(run):]
-	}
-	if !isSupported {
-		return nil, fmt.Errorf("date format [%s] is not supported by syncset", name)
-	}
-	if isNamed {
-		format.lenientLayouts = listLenientLayouts(format.layout, format.hasFixedWidths)
-	}
-	return format, nil
-}
-
-func listLenientLayouts(layout string, isStrict bool) []string {
-	layout = strings.Replace(layout, ".000", ".999", 1)
-	if !isStrict {
-		layout = strings.NewReplacer("-01", "-1", "-02", "-2", ":04", ":4", ":05", ":5").Replace(layout)
-	}
-	if prefix, hasZone := strings.CutSuffix(layout, "Z07:00"); hasZone {
-		return []string{layout, prefix + "Z0700", prefix + "Z07"}
-	}
-	return []string{layout}
-}
-
-func (f *patternFormat) parseDate(text string, zone *time.Location, roundsUp bool) (int64, bool) {
-	parsed, isValid := f.parseLayouts(text)
-	if f.hasZone {
-		zone = time.FixedZone("", int(getOffset(parsed)/time.Second))
-	}
-	return completeWallTime(getWallTime(parsed), zone, f.precision, roundsUp), isValid
-}
-
-func (f *patternFormat) parseLayouts(text string) (parsed time.Time, isValid bool) {
-	for _, layout := range f.lenientLayouts {
-		if parsed, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
-			return parsed, f.precision == time.Nanosecond || parsed.Nanosecond() == 0
+			elements = append(elements, element{text: c.remaining[:1]})
+			c.remaining, c.isValid = c.remaining[1:], first != '{' && first != '}' && first != '#'
 		}
 	}
-	parsed, err := time.ParseInLocation(f.layout, text, time.UTC)
-	// Package time also accepts a one-digit hour, and a fraction that the layout lacks. A zero offset has two spellings.
-	isExact := !f.hasFixedWidths || f.hasZone && getOffset(parsed) == 0 || parsed.Format(f.layout) == text
-	return parsed, err == nil && isExact && (f.precision == time.Nanosecond || parsed.Nanosecond() == 0)
+	for i := range elements {
+		end, width := i+1, 0
+		for ; end < len(elements) && elements[end].kind == kindNumber && elements[end].minWidth == elements[end].maxWidth; end++ {
+			width += elements[end].minWidth
+		}
+		if elements[i].minWidth < elements[i].maxWidth && (end == len(elements) || elements[end].kind != kindNumber) {
+			elements[i].reservedWidth = width
+		}
+	}
+	return elements
 }
 
-func (f *patternFormat) formatDate(instant time.Time) string {
-	return instant.Format(f.layout)
+// readQuotedText takes two quotes for one, inside and outside of a text.
+func (c *patternCompiler) readQuotedText() string {
+	var parts []string
+	for c.isValid && strings.HasPrefix(c.remaining, "'") {
+		var part string
+		part, c.remaining, c.isValid = strings.Cut(c.remaining[1:], "'")
+		parts = append(parts, part)
+	}
+	if text := strings.Join(parts, "'"); text != "" {
+		return text
+	}
+	return "'"
+}
+
+func (c *patternCompiler) compileLetters() element {
+	letter, count := c.remaining[0], len(c.remaining)-len(strings.TrimLeft(c.remaining, c.remaining[:1]))
+	other, isOther := otherElements[c.remaining[:count]]
+	if c.remaining = c.remaining[count:]; isOther {
+		return other
+	}
+	number := element{kind: kindNumber, minWidth: count, maxWidth: count}
+	number.field, c.isValid = numberFields[letter]
+	switch {
+	case c.allowsWidths && strings.HasPrefix(c.remaining, "{"):
+		var widths string
+		widths, c.remaining, _ = strings.Cut(c.remaining[1:], "}")
+		minText, maxText, _ := strings.Cut(widths, ",")
+		number.minWidth, _ = strconv.Atoi(minText)
+		number.maxWidth, _ = strconv.Atoi(maxText)
+	case letter == 'u' || letter == 'y':
+		number.maxWidth, number.needsPlusSign, c.isValid = maxNumberWidth, true, count == 4
+	case letter == 'S':
+		c.isValid = count <= fractionWidth
+	case count == 1:
+		number.maxWidth = maxNumberWidth
+	case count > 2:
+		c.isValid = false
+	}
+	return number
 }

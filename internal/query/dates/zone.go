@@ -2,58 +2,102 @@
 package dates
 
 import (
+	"archive/zip"
 	_ "embed"
 	"fmt"
+	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"time"
-	_ "time/tzdata" // A node's machine may lack the time zone database.
 )
 
-// zoneNames lists the zones of time/tzdata, which takes as long to reject an unknown name as 32 KiB of JSON take to scan.
+// zoneArchive is release 2025c of the IANA time zone database, as Go distributes it. time.LoadLocation would prefer the
+// host's, so that nodes could disagree. A date can name its zone, so an update must raise fields.dateRevision.
 //
-//go:generate sh -c "unzip -Z1 $(go env GOROOT)/lib/time/zoneinfo.zip | LC_ALL=C sort > zone_names.txt"
-//go:embed zone_names.txt
-var zoneNames string
+//go:generate sh -c "cp $(go env GOROOT)/lib/time/zoneinfo.zip ."
+//go:embed zoneinfo.zip
+var zoneArchive string
 
-var offsetLayouts = map[int]string{3: "-07", 5: "-0700", 6: "-07:00"}
+type namedZone struct {
+	name string
+	load func() *time.Location
+}
 
-// getZoneLoaders returns a function for each name, which loads its zone once.
-var getZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
-	loaders := map[string]func() *time.Location{}
-	for name := range strings.FieldsSeq(zoneNames) {
-		loaders[name] = sync.OnceValue(func() *time.Location {
-			zone, _ := time.LoadLocation(name)
+// listZones is sorted by name.
+var listZones = sync.OnceValue(func() (zones []namedZone) {
+	archive, _ := zip.NewReader(strings.NewReader(zoneArchive), int64(len(zoneArchive))) // A test loads every zone.
+	for _, file := range archive.File {
+		zones = append(zones, namedZone{file.Name, sync.OnceValue(func() *time.Location {
+			data, _ := fs.ReadFile(archive, file.Name)
+			zone, _ := time.LoadLocationFromTZData(file.Name, data)
 			return zone
-		})
+		})})
 	}
-	return loaders
+	slices.SortFunc(zones, func(left, right namedZone) int { return strings.Compare(left.name, right.name) })
+	return zones
 })
+
+// findZonePrefix returns the zone with the longest name that text starts with, or nil.
+func findZonePrefix(text string) (name string, zone *time.Location) {
+	for zones := listZones(); text != "" && 'A' <= text[0]; {
+		index, isFound := slices.BinarySearchFunc(zones, text, func(zone namedZone, text string) int { return strings.Compare(zone.name, text) })
+		if isFound {
+			return text, zones[index].load()
+		} else if index == 0 {
+			break
+		}
+		// Any name that text starts with is also a prefix of the name before text.
+		previous, length := zones[index-1].name, 0
+		for length < len(previous) && previous[length] == text[length] {
+			length++
+		}
+		text = text[:length]
+	}
+	return "", nil
+}
+
+// getOffsetPrefix returns the name of UTC that text starts with, or "".
+func getOffsetPrefix(text string) string {
+	for _, prefix := range [...]string{"UTC", "UT", "GMT"} {
+		if strings.HasPrefix(text, prefix) {
+			return prefix
+		}
+	}
+	return ""
+}
 
 // LoadZone returns the time zone with an IANA name or an offset such as +01:00. The empty name is UTC.
 func LoadZone(name string) (*time.Location, error) {
-	if zone := findZone(name); zone != nil {
+	if name == "" || name == "Z" {
+		return time.UTC, nil
+	} else if prefix, zone := findZonePrefix(name); prefix == name {
 		return zone, nil
+	}
+	prefix := getOffsetPrefix(name)
+	offsetText := name[len(prefix):]
+	if offsetText == "" {
+		return time.FixedZone(prefix, 0), nil
+	} else if len(offsetText) == len("+1") {
+		offsetText = offsetText[:1] + "0" + offsetText[1:]
+	}
+	for _, separator := range [...]string{":", ""} {
+		offset := newOffsetElement(1, len(offsetPartSeconds), separator, "+00:00:00")
+		if seconds, remaining, isValid := offset.readOffset(offsetText); isValid && remaining == "" {
+			if seconds != 0 || prefix == "" {
+				prefix = string(zoneOffsetElement.appendOffset([]byte(prefix), seconds))
+			}
+			return time.FixedZone(prefix, int(seconds)), nil
+		}
 	}
 	return nil, fmt.Errorf("time zone is [%.100s], expected an offset such as +01:00 or a name such as Europe/Oslo", name)
 }
 
-// findZone is LoadZone with nil for an invalid name.
-func findZone(name string) *time.Location {
-	if name == "" || name == "Z" || name == "UTC" {
-		return time.UTC
+func getZoneName(zone *time.Location) string {
+	if zone == time.UTC {
+		return "Z"
 	}
-	const maxOffsetSeconds = 18 * 3600
-	offsetText := strings.TrimPrefix(strings.TrimPrefix(name, "UTC"), "GMT")
-	if layout := offsetLayouts[len(offsetText)]; layout != "" && strings.ContainsAny(offsetText[:1], "+-") {
-		parsed, err := time.ParseInLocation(layout, offsetText, time.UTC)
-		if _, offset := parsed.Zone(); err == nil && max(offset, -offset) <= maxOffsetSeconds {
-			return time.FixedZone("", offset)
-		}
-	} else if loadZone := getZoneLoaders()[name]; loadZone != nil {
-		return loadZone()
-	}
-	return nil
+	return zone.String()
 }
 
 func getOffset(instant time.Time) time.Duration {

@@ -96,6 +96,20 @@ func Resolve(mappings *mapping.Mappings, name string) (Field, error) {
 	return field, nil
 }
 
+// The revisions count the changes of the values that documents have in a kind of field. Release 0.5.0 has zero for each.
+const dateRevision, numberRevision = 1, 1
+
+// GetRevision changes whenever a release changes the field's value in any document, so that stored values are derived again.
+func (f Field) GetRevision() int {
+	switch {
+	case f.Format != nil:
+		return dateRevision
+	case f.IsInteger() || f.IsFloat():
+		return numberRevision
+	}
+	return 0
+}
+
 // IsKeyword reports whether the field's values are text.
 func (f Field) IsKeyword() bool {
 	return f.Type == plan.FieldType_FIELD_TYPE_KEYWORD || f.IsInKey()
@@ -139,15 +153,15 @@ func (f Field) convertValue(output []byte, value *gjson.Result) ([]byte, valueSt
 		}
 		return unsafe.Slice(unsafe.StringData(text), len(text)), statusPresent
 	case f.Type == plan.FieldType_FIELD_TYPE_BOOLEAN:
-		return f.appendText(output, cmp.Or(text, "false"))
+		return f.appendText(output, cmp.Or(text, "false"), true)
 	case f.Format != nil:
-		return f.appendText(output, text)
+		return f.appendText(output, text, true)
 	case f.IsStrict && (value.Type == gjson.String || !f.IsFloat() && hasFraction(text)):
 		return output, statusMalformed
 	case text == "":
 		return f.getNullValue()
 	}
-	return f.appendText(output, text)
+	return f.appendText(output, text, value.Type == gjson.String)
 }
 
 func hasFraction(text string) bool {
@@ -162,20 +176,20 @@ func (f Field) getNullValue() ([]byte, valueStatus) {
 	return f.NullValue, statusPresent
 }
 
-// ParseValue returns the value that text has in a document. An integer field drops a fraction.
-func (f Field) ParseValue(text string) (value []byte, isValid bool) {
-	value, status := f.appendText([]byte{}, text)
+// ParseValue returns the value that text has in a document, as a JSON string or without quotes. An integer field drops a fraction.
+func (f Field) ParseValue(text string, isString bool) (value []byte, isValid bool) {
+	value, status := f.appendText([]byte{}, text, isString)
 	return value, status == statusPresent
 }
 
-func (f Field) appendText(output []byte, text string) ([]byte, valueStatus) {
+func (f Field) appendText(output []byte, text string, isString bool) ([]byte, valueStatus) {
 	var number int64
 	var isValid bool
 	switch {
 	case f.IsKeyword():
 		return append(output, text...), statusPresent
 	case f.IsFloat():
-		if number, isValid := f.parseFloat(text); isValid {
+		if number, isValid := f.parseFloat(text, isString); isValid {
 			return AppendFloat(output, number), statusPresent
 		}
 	case f.Format != nil:
@@ -185,7 +199,7 @@ func (f Field) appendText(output []byte, text string) ([]byte, valueStatus) {
 			number = 1
 		}
 	default:
-		number, _, isValid = f.ParseInteger(text)
+		number, _, isValid = f.ParseInteger(text, isString)
 	}
 	if !isValid {
 		return output, statusMalformed

@@ -89,6 +89,9 @@ func parseEntry(entry string, mappings *mapping.Mappings) (*Definition, error) {
 		// The encoding of a protobuf message is not stable across releases.
 		description = fmt.Appendf(description, " %d %q %q %t %d %t %q %t %x", int32(field.Type), field.Path, field.DateFormat,
 			field.IgnoreAbove != nil, field.GetIgnoreAbove(), field.NullValue != nil, field.NullValue, field.IsStrict, field.ScalingFactor)
+		if revision := field.GetRevision(); revision > 0 {
+			description = fmt.Appendf(description, " r%d", revision)
+		}
 	}
 	definition.ID = ID(xxh3.Hash(description))
 	return definition, nil

@@ -27,9 +27,17 @@ func encodeSource(t *testing.T, setting, source string) (definitions Definitions
 // A change of these bytes needs a higher encodingVersion, or queries would misread stored postings.
 func TestStoredFormatIsUnchanged(t *testing.T) {
 	definitions, lines := encodeSource(t, `["depot,time","weight"]`, `{"depot":["a\u0000","b"],"weight":-1.5}`)
-	const expected = `1301b3029d7dacad 6b679ff717624d57 ["026100ff00010302733100015031 03020304" "026200010302733100015031 03020304" "024007ffffffffffff000102733100015031 01020304"]`
+	const expected = `587e1d7aef4b6d09 1e027211825d655d ["026100ff00010302733100015031 03020304" "026200010302733100015031 03020304" "024007ffffffffffff000102733100015031 01020304"]`
 	if actual := fmt.Sprintf("%x %x %q", definitions[0].ID, definitions[1].ID, lines); actual != expected {
 		t.Errorf("the ids and postings are\n%s, expected\n%s", actual, expected)
+	}
+}
+
+// Release 0.5.0 read some dates and numbers differently, and all keywords alike.
+func TestOnlyOutdatedPostingsOfVersion5AreRebuilt(t *testing.T) {
+	definitions, _ := encodeSource(t, `["depot,time","weight","depot"]`, `{}`)
+	if definitions.Find(0x1301b3029d7dacad) != nil || definitions.Find(0x6b679ff717624d57) != nil || definitions.Find(0x947d8bfa3eaf7d23) == nil {
+		t.Errorf("the ids are %x, %x and %x, expected only the last to be that of release 0.5.0", definitions[0].ID, definitions[1].ID, definitions[2].ID)
 	}
 }
 
