@@ -87,7 +87,8 @@ func TestRefusalThroughAnAliasNamesTheMissingGrant(t *testing.T) {
 
 func TestCreationIsAuthorizedInTheStateInWhichItCommits(t *testing.T) {
 	for name, test := range map[string]struct{ requestLine, alias, concurrentRequestLine string }{
-		"the index is deleted": {"PUT /team-1", "scans", "DELETE /team-1"},
+		"the index is deleted":         {"PUT /team-1", "scans", "DELETE /team-1"},
+		"another index gets the alias": {"PUT /team-2", "team-scans", "PUT /new/_alias/team-scans"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			administrator, backend := startAliasServer(t)

@@ -72,10 +72,14 @@ func (s *State) getLiveIncarnation(id protocol.NodeID) uint64 {
 	return s.Nodes[id].Incarnation
 }
 
-// CheckPreconditions returns nil if s has the requester, the config versions and the incarnations that request expects.
+// CheckPreconditions returns nil if s has the requester, the aliases, the config versions and the incarnations that request expects.
 func (s *State) CheckPreconditions(request *protocol.AdminRequest) *protocol.ChangeResult {
 	if refusal := s.CheckRequester(request.GetRequester()); refusal != nil {
 		return refusal
+	}
+	if created := request.GetCreateIndex(); created != nil && request.MaxAliasVersion != 0 &&
+		hasAliasChange(s.GetAliasScope([]*protocol.Index{created}).Indices, request.MaxAliasVersion) {
+		return refuseConflict("the aliases or their indices")
 	}
 	for id, expected := range request.GetExpectedConfigVersions() {
 		if s.GetShard(id).GetConfigVersion() != expected {

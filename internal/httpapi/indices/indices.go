@@ -62,7 +62,9 @@ func (h *handlers) createIndex(call *rest.Call, name string, definition catalog.
 				return nil, err
 			}
 		}
-		request, err = catalog.BuildCreation(state, name, definition)
+		if request, err = catalog.BuildCreation(state, name, definition); err == nil && len(definition.Aliases) > 0 {
+			request.MaxAliasVersion = state.Version
+		}
 		return request, err
 	})
 	isExisting := catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS)
