@@ -81,7 +81,7 @@ func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 	return directory.Sync()
 }
 
-// loadManifest returns nil if the copy has never had one.
+// loadManifest returns nil if the copy has never had one. entry.shard is zero if it is unknown.
 func (s *Store) loadManifest(entry registryEntry) (*Manifest, error) {
 	file, err := s.options.FS.Open(s.getManifestPath(entry.id))
 	if errors.Is(err, fs.ErrNotExist) && !entry.hasManifest {
@@ -91,6 +91,9 @@ func (s *Store) loadManifest(entry registryEntry) (*Manifest, error) {
 	}
 	defer file.Close()
 	manifest, err := ReadManifest(file)
+	if err == nil && entry.shard != 0 && manifest.Shard != entry.shard {
+		err = fmt.Errorf("manifest has Shard=%d, expected %d", manifest.Shard, entry.shard)
+	}
 	if err != nil {
 		return nil, ClassifyReadError(fmt.Errorf("%s: %w", s.getManifestPath(entry.id), err))
 	}

@@ -28,7 +28,7 @@ func (s *Store) repairManifest(copyID protocol.CopyID) error {
 	if c == nil || c.hasLostTables || !c.current.hasManifest {
 		return nil
 	}
-	stored, err := s.loadManifest(registryEntry{id: copyID, hasManifest: true})
+	stored, err := s.loadManifest(registryEntry{id: copyID, shard: c.current.state.Shard, hasManifest: true})
 	if err == nil && bytes.Equal(stored.Encode(), c.current.buildManifest().Encode()) {
 		return nil
 	}

@@ -49,7 +49,9 @@ type Info struct {
 	// Number is the owner's name for the file.
 	Number uint64
 	// Hash is the XXH3-128 of the file, in hexadecimal.
-	Hash              string
+	Hash string
+	// HeadHash is the XXH3-64 of the first headSize bytes. It is zero if a release before 0.6.0 has written the table or its manifest.
+	HeadHash          uint64 `json:",omitempty,string"`
 	Size              int64
 	FirstKey, LastKey []byte
 	FilterLineCounts  [FilterKindCount]uint32
@@ -191,7 +193,7 @@ func openSSTable(fileSystem vfs.FS, path string, keyOrder *pebble.Comparer) (*ss
 	return reader, nil
 }
 
-// openReader reads and validates the file's footer and properties, unless known is the layout of a file of its size.
+// openReader validates the file's identity, footer and properties, unless known is the layout of a file of its size.
 func (t *Table) openReader(access vfs.OpenOption, options block.ReaderOptions, known *fileLayout) (*sharedReader, error) {
 	file, descriptor, err := openFile(t.cache.fileSystem, t.Path, access)
 	if err != nil {
@@ -199,7 +201,10 @@ func (t *Table) openReader(access vfs.OpenOption, options block.ReaderOptions, k
 	}
 	reader := &sharedReader{layout: known, pageCache: pageCacheReader{descriptor: descriptor}}
 	if known == nil || known.size != file.Size() {
-		if reader.layout, err = readFileLayout(file); err != nil {
+		if reader.layout, err = readFileLayout(file); err == nil {
+			err = checkIdentity(file, &t.Info)
+		}
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("table %s: %w", t.Path, err), file.Close())
 		}
 		t.layout.Store(reader.layout)

@@ -40,10 +40,13 @@ type hashedWritable struct {
 	objstorage.Writable
 	hasher *xxh3.Hasher
 	size   int64
+	// head has the first headSize bytes.
+	head []byte
 }
 
 func (w *hashedWritable) Write(data []byte) error {
 	_, _ = w.hasher.Write(data) // A hasher never fails.
+	w.head = append(w.head, data[:min(len(data), headSize-len(w.head))]...)
 	w.size += int64(len(data))
 	return w.Writable.Write(data)
 }
@@ -155,6 +158,6 @@ func (w *Writer) Finish() (_ Info, err error) {
 		}
 	}
 	err = errors.Join(err, w.output.Close())
-	w.info.Hash, w.info.Size = formatHash(w.file.hasher), w.file.size
+	w.info.Hash, w.info.HeadHash, w.info.Size = formatHash(w.file.hasher), xxh3.Hash(w.file.head), w.file.size
 	return w.info, err
 }
