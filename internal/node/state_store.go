@@ -34,11 +34,15 @@ type stateStore struct {
 	saveFloor func()
 	// hasPendingSave is set while a save of saveStateUnlessDiskFails runs.
 	hasPendingSave atomic.Bool
+	// requiredVersion must be saved before the log reports its next batch. See unsaved_copies.go.
+	requiredVersion atomic.Uint64
+	// saveRequests starts the periodic save early.
+	saveRequests chan struct{}
 }
 
 func openStateStore(path string) (*stateStore, error) {
 	record, encoded, err := datadir.OpenRecord(path, datadir.StateRecordName)
-	store := &stateStore{record: record, saveFloor: func() {}}
+	store := &stateStore{record: record, saveFloor: func() {}, saveRequests: make(chan struct{}, 1)}
 	if err != nil || encoded == nil {
 		return store, err
 	}
@@ -172,7 +176,13 @@ func (s *storage) writeWithReserve(write func() error) error {
 }
 
 func (s *storage) saveStatesPeriodically() {
-	for s.tasks.sleepUnlessClosed(stateSaveInterval/2 + rand.N(stateSaveInterval)) {
+	for {
+		select {
+		case <-time.After(stateSaveInterval/2 + rand.N(stateSaveInterval)):
+		case <-s.savedStates.saveRequests:
+		case <-s.tasks.ctx.Done():
+			return
+		}
 		s.saveLatestState()
 	}
 }

@@ -173,6 +173,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		ExpectsSegmentRange: s.directory.hasLogOfFormat(versionLogRange), ExpectsSyncMarker: s.directory.hasLogOfFormat(versionSyncMarker),
 		HasLazyMarker: s.directory.hasLogOfFormat(versionLazyMarker), IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(), SaveTornEntries: s.quarantine.saveTornEntries,
 		InitialPins: s.listSavedLogStartPins(), OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush, SavePosition: s.loadStartStamp,
+		PrepareReport: s.saveAppendedCopies,
 	}, flushed)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)

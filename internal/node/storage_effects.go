@@ -63,6 +63,7 @@ func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
 }
 
 func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
+	s.requireSavedCopy(shard, copyID)
 	if state := s.states.GetState(); state == nil || !hasOtherCopies(state.GetShard(shard)) {
 		s.log.AppendWithMarker(shard, copyID, entries, committed)
 	} else {
@@ -82,10 +83,12 @@ func (s *storage) SyncLog(batch uint64) {
 }
 
 func (s *storage) CreateCopy(shard protocol.ShardID, copyID protocol.CopyID) {
+	s.savedStates.startSavingCopy(shard, copyID)
 	s.engine.CreateCopy(shard, copyID)
 }
 
 func (s *storage) CreateLogCopy(shard protocol.ShardID, copyID protocol.CopyID, start lineage.Lineage) {
+	s.savedStates.startSavingCopy(shard, copyID)
 	s.log.CreateLogCopy(shard, copyID, start)
 }
 

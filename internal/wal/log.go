@@ -66,6 +66,8 @@ type Options struct {
 	// SaveTornEntries, unless nil, must make its argument durable. Open calls it before it cuts readable records from
 	// a torn batch. If it fails, Open fails and leaves those records in the log.
 	SaveTornEntries func([]TornEntries) error
+	// PrepareReport, unless nil, runs between a batch's sync and OnSynced, and counts as a part of that sync. An error stops the log.
+	PrepareReport func() error
 	// OnSynced reports that all appends before Sync(batch) are durable and readable.
 	OnSynced func(batch uint64)
 	// OnFailure reports the first failed write or fsync. The log writes nothing afterwards.

@@ -97,6 +97,11 @@ func (l *Log) writeBatch(records []byte, recordCount uint64) error {
 	if err := l.writeBuffer(records); err != nil {
 		return err
 	}
+	if l.options.PrepareReport != nil {
+		if err := l.options.PrepareReport(); err != nil {
+			return err
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.syncedRecordCount, l.writingRequestTime = recordCount, time.Time{}

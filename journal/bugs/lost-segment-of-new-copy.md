@@ -8,8 +8,7 @@ same id.
 
 **Fix.** A gap also damages the copies that the node's saved state assigns to it. A node saves the state of a new index before it serves that index.
 
-**What remains.** A copy that was added to an existing shard within the last second or so can be missing from the saved state too. It then counts as
-the one old disk of the fault model.
+**What remains.** A copy could be missing from the saved state too. See [the later fix](lost-segment-empties-new-index.md).
 
 **Test.** `TestLostSegmentDamagesACopyThatTheEngineLacks`, which I saw fail without the fix.
 
