@@ -50,8 +50,7 @@ func (d *Definition) validateIndexedFields(state *cluster.State) error {
 	if text == "" {
 		return nil
 	}
-	mappings, _ := mapping.Parse(jsonvalue.View(d.Mappings)) // An earlier release may have stored invalid fields.
-	definitions, err := postings.ParseSetting(text, mappings)
+	definitions, err := postings.ParseSetting(text, mapping.View(jsonvalue.View(d.Mappings)))
 	if err != nil {
 		return rest.NewArgumentError("%v", err)
 	}

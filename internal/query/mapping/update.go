@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Update merges the body of a _mapping request into stored. As in OpenSearch, objects are merged, and any other field that
-// the body defines again keeps only its multi-fields. The result defines each field once, in nested properties.
+// the body defines again keeps only its multi-fields. The result defines each field once, in nested properties unless it is large.
 func Update(stored, update []byte) []byte {
 	return mergeMappings(stored, update, true)
 }
@@ -26,22 +27,32 @@ func Override(template, overrides []byte) []byte {
 func mergeMappings(base, update []byte, keepsMultiFields bool) []byte {
 	root := &mergedField{isContainer: true}
 	root.mergeDefinition(gjson.ParseBytes(base), true, true, 0)
-	previous := root.appendDefinition(nil, 0)
+	// Nesting can make dotted names several times as long, so a large result keeps them.
+	const maxNestedSize, sizePerDot = 512 << 10, len(`":{"properties":{"}}`)
+	keepsDots := len(base)+len(update)+sizePerDot*(bytes.Count(base, []byte("."))+bytes.Count(update, []byte("."))) > maxNestedSize
+	previous := root.appendDefinition(make([]byte, 0, len(base)), 0, keepsDots)
 	root.mergeDefinition(gjson.ParseBytes(update), true, keepsMultiFields, 0)
-	if merged := root.appendDefinition(nil, 0); !bytes.Equal(merged, previous) {
+	if merged := root.appendDefinition(make([]byte, 0, len(base)+len(update)), 0, keepsDots); !bytes.Equal(merged, previous) {
 		return merged
 	}
 	return base
 }
 
+// EstimateUpdateSize returns about the memory that Parse and Update need for a definition. Each level of a name is a node of their trees.
+func EstimateUpdateSize(definition []byte) int {
+	const sizePerByte, sizePerNode = 8, 256
+	return sizePerByte*len(definition) + sizePerNode*(bytes.Count(definition, []byte("."))+bytes.Count(definition, []byte("{")))
+}
+
 // mergedField is one field, however its definitions spell its path.
 type mergedField struct {
+	name string
 	// parameters is its definition without the children. It is empty for an object that only a dotted name implies.
-	parameters  []byte
-	isContainer bool
-	// childNames has the order of children, which are its properties or its multi-fields.
-	childNames []string
-	children   map[string]*mergedField
+	parameters []byte
+	// children are its properties or its multi-fields. childrenByName is nil while they are few, as they are in each level of a dotted name.
+	children       []*mergedField
+	childrenByName map[string]*mergedField
+	isContainer    bool
 	// hasChildMember is set if a definition had an object of children, even an empty one.
 	hasChildMember bool
 }
@@ -56,7 +67,7 @@ func (f *mergedField) getChildMemberName() string {
 // mergeDefinition applies a later definition of the field, whose path has depth levels.
 func (f *mergedField) mergeDefinition(definition gjson.Result, isContainer, keepsMultiFields bool, depth int) {
 	if f.isContainer != isContainer || !isContainer && !keepsMultiFields {
-		*f = mergedField{isContainer: isContainer}
+		*f = mergedField{name: f.name, isContainer: isContainer}
 	}
 	if !definition.IsObject() { // An earlier release stored any definition.
 		f.parameters = []byte(definition.Raw)
@@ -88,15 +99,13 @@ func isContainerDefinition(definition gjson.Result) bool {
 // refuses, because it is too deep or leads through a field that is no object, keeps its remaining dots.
 func (f *mergedField) addChild(name string, depth int) (_ *mergedField, childDepth int) {
 	segment, remainder, isDotted := strings.Cut(name, ".")
-	if existing := f.children[segment]; !f.isContainer || depth >= maxPathDepth || existing != nil && !existing.isContainer {
+	if existing := f.findChild(segment); !f.isContainer || depth >= maxPathDepth || existing != nil && !existing.isContainer {
 		segment, isDotted = name, false
 	}
-	child := f.children[segment]
+	child := f.findChild(segment)
 	if child == nil {
-		if child = (&mergedField{isContainer: true}); f.children == nil {
-			f.children = map[string]*mergedField{}
-		}
-		f.children[segment], f.childNames, f.hasChildMember = child, append(f.childNames, segment), true
+		child = &mergedField{name: segment, isContainer: true}
+		f.appendChild(child)
 	}
 	if isDotted {
 		return child.addChild(remainder, depth+1)
@@ -104,7 +113,28 @@ func (f *mergedField) addChild(name string, depth int) (_ *mergedField, childDep
 	return child, depth
 }
 
-func (f *mergedField) appendDefinition(output []byte, depth int) []byte {
+func (f *mergedField) findChild(name string) *mergedField {
+	if f.childrenByName != nil {
+		return f.childrenByName[name]
+	} else if i := slices.IndexFunc(f.children, func(child *mergedField) bool { return child.name == name }); i >= 0 {
+		return f.children[i]
+	}
+	return nil
+}
+
+func (f *mergedField) appendChild(added *mergedField) {
+	const maxUnmappedCount = 8
+	if f.children, f.hasChildMember = append(f.children, added), true; len(f.children) <= maxUnmappedCount {
+		return
+	} else if f.childrenByName == nil {
+		f.childrenByName = map[string]*mergedField{}
+	}
+	for _, child := range f.children[len(f.childrenByName):] {
+		f.childrenByName[child.name] = child
+	}
+}
+
+func (f *mergedField) appendDefinition(output []byte, depth int, keepsDots bool) []byte {
 	if !f.hasChildMember || len(f.parameters) > 0 && f.parameters[0] != '{' {
 		return append(output, f.parameters...)
 	}
@@ -112,18 +142,20 @@ func (f *mergedField) appendDefinition(output []byte, depth int) []byte {
 		output = append(output, f.parameters[1:len(f.parameters)-1]...)
 	}
 	output = append(strconv.AppendQuote(appendSeparator(output), f.getChildMemberName()), ":{"...)
-	return append(f.appendChildren(output, "", depth+1), "}}"...)
+	return append(f.appendChildren(output, nil, depth+1, keepsDots), "}}"...)
 }
 
 // appendChildren uses dotted names below maxNestedDepth, so that the result stays within the depth of a JSON body.
-func (f *mergedField) appendChildren(output []byte, namePrefix string, depth int) []byte {
+// With keepsDots, it also uses them for each object that only such names have defined.
+func (f *mergedField) appendChildren(output []byte, namePrefix []byte, depth int, keepsDots bool) []byte {
 	const maxNestedDepth = 20
-	for _, name := range f.childNames {
-		if child := f.children[name]; depth > maxNestedDepth && len(child.parameters) <= len("{}") && len(child.children) > 0 {
-			output = child.appendChildren(output, namePrefix+name+".", depth)
+	for _, child := range f.children {
+		name, isDotted := child.name, depth > maxNestedDepth || keepsDots && len(child.parameters) == 0
+		if isDotted && len(child.parameters) <= len("{}") && len(child.children) > 0 {
+			output = child.appendChildren(output, append(append(namePrefix, name...), '.'), depth, keepsDots)
 		} else {
-			output, _ = jsontext.AppendQuote(appendSeparator(output), namePrefix+name) // It replaces invalid UTF-8.
-			output = child.appendDefinition(append(output, ':'), depth)
+			output, _ = jsontext.AppendQuote(appendSeparator(output), append(namePrefix, name...)) // It replaces invalid UTF-8.
+			output = child.appendDefinition(append(output, ':'), depth, keepsDots)
 		}
 	}
 	return output
