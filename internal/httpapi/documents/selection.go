@@ -136,54 +136,13 @@ func (s *fieldSelection) appendSource(output []byte, call *rest.Call, index *pro
 	return s.filter.AppendFiltered(output, source, call.GetFilterDeadline())
 }
 
-// listMappedFields appends the dotted names of the fields under properties that have "store": true.
-func listMappedFields(names []string, prefix string, properties gjson.Result) []string {
-	for name, field := range properties.ForEach {
-		if field.Get("store").Bool() {
-			names = append(names, prefix+name.Str)
-		}
-		names = listMappedFields(names, prefix+name.Str+".", field.Get("properties"))
-	}
-	return names
-}
-
-// appendMembers appends the _source and fields members, each after a comma. As in OpenSearch,
-// fields has those of stored_fields that the mappings declare with "store": true.
+// appendMembers appends the _source and fields members, each after a comma.
 func (s *fieldSelection) appendMembers(output []byte, call *rest.Call, index *protocol.Index, source []byte) []byte {
 	if s.includesSource() {
 		output = s.appendSource(append(output, `,"_source":`...), call, index, source)
 	}
-	if s == nil {
+	if s == nil || len(s.storedFields) == 0 {
 		return output
 	}
-	separator := `,"fields":{`
-	storedFields := s.storedFields
-	if slices.Contains(storedFields, "*") && call.GetFilterDeadline().AllowScan(len(index.Settings.Mappings)) {
-		storedFields = listMappedFields(nil, "", gjson.GetBytes(index.Settings.Mappings, "properties"))
-	}
-	for _, name := range storedFields {
-		if !call.GetFilterDeadline().AllowScan(len(index.Settings.Mappings) + len(source)) {
-			break
-		}
-		path := strings.Split(name, ".")
-		for i := range path {
-			path[i] = gjson.Escape(path[i])
-		}
-		if !gjson.GetBytes(index.Settings.Mappings, "properties."+strings.Join(path, ".properties.")+".store").Bool() {
-			continue
-		}
-		value := gjson.GetBytes(source, strings.Join(path, "."))
-		if value.Type == gjson.Null {
-			continue
-		}
-		if output, separator = jsonvalue.AppendString(output, separator, name), ","; value.IsArray() {
-			output = append(output, ":"+value.Raw...)
-		} else {
-			output = append(output, ":["+value.Raw+"]"...)
-		}
-	}
-	if separator == "," {
-		output = append(output, '}')
-	}
-	return output
+	return s.appendStoredFields(output, call, index, source)
 }

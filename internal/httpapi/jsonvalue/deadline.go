@@ -25,6 +25,11 @@ func (d *Deadline) IsExpired() bool {
 	return d != nil && d.isExpired
 }
 
+// Expire stops the filtering.
+func (d *Deadline) Expire() {
+	d.isExpired = true
+}
+
 // AllowScan counts a scan of size bytes of JSON, and reports whether it may start.
 func (d *Deadline) AllowScan(size int) bool {
 	return d.allowSteps(1 + size/bytesPerStep)

@@ -55,6 +55,8 @@ type Extractor struct {
 	collect    ValueVisitor
 	numbers    []byte
 	valueCount int
+	// visitText, unless nil, gets the JSON of each value instead of visit.
+	visitText func(text string)
 
 	// These belong to the current call of VisitValues.
 	source string
@@ -156,6 +158,11 @@ func (e *Extractor) chargeWork(work int) bool {
 // partial, whose paths continue at pathOffset. It returns the offset after the value, which has no meaning after an error.
 func (e *Extractor) visitValue(offset int, complete, partial uint64, pathOffset int) (end int) {
 	source := e.source
+	if e.visitText != nil && complete != 0 && source[offset] != '[' {
+		end = skipValue(source, offset)
+		e.visitText(source[offset:end])
+		return end
+	}
 	switch source[offset] {
 	case '[':
 		for offset = skipSeparators(source, offset+1); offset < len(source) && source[offset] != ']' && e.err == nil; {

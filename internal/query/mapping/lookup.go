@@ -21,6 +21,15 @@ type Field struct {
 
 // FindField returns the field with a dotted name, or why its values cannot be read from one path of a document.
 func (m *Mappings) FindField(name string) (Field, error) {
+	field, err := m.findSource(name)
+	if err == nil && isCopyTarget(m.unparsed, 0, field.SourcePath) {
+		return Field{}, fmt.Errorf("field [%s] is the target of [copy_to], which is not supported by syncset", name)
+	}
+	return field, err
+}
+
+// findSource is FindField without regard to copy_to.
+func (m *Mappings) findSource(name string) (Field, error) {
 	field := m.findNode(name)
 	if field != nil && field.fieldType == typeAlias {
 		field = m.findNode(gjson.Get(field.definition, "path").Str)
@@ -36,9 +45,6 @@ func (m *Mappings) FindField(name string) (Field, error) {
 		if parent.fieldType != typeObject || gjson.Get(parent.definition, "enabled").String() == "false" {
 			return Field{}, fmt.Errorf("field [%s] is inside [%s], which is not an enabled field of type [object]", name, parent.getPath())
 		}
-	}
-	if isCopyTarget(m.unparsed, 0, source.getPath()) {
-		return Field{}, fmt.Errorf("field [%s] is the target of [copy_to], which is not supported by syncset", name)
 	}
 	return Field{Type: field.fieldType, SourcePath: source.getPath(), Definition: gjson.Parse(field.definition)}, nil
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// View returns Mappings that serve only FindField. They parse just the path to each requested field, so their memory
+// View returns Mappings that serve only FindField and VisitStoredFields. They parse just the path to each requested field, so their memory
 // does not depend on the size of mappings, whereas that of Parse can be 50 times as large.
 func View(mappings gjson.Result) *Mappings {
 	return &Mappings{unparsed: mappings.Get("properties")}
@@ -30,8 +30,17 @@ func (p *parser) countSelectedSegments(depth int, name string) (count int) {
 	return count
 }
 
+func hasCopyTarget(definition gjson.Result, path string) bool {
+	for _, target := range definition.Get("copy_to").ForEach {
+		if target.Str == path {
+			return true
+		}
+	}
+	return false
+}
+
 // isCopyTarget reports whether a definition in fields, which are at depth, has copy_to with path.
-func isCopyTarget(fields gjson.Result, depth int, path string) (isTarget bool) {
+func isCopyTarget(fields gjson.Result, depth int, path string) bool {
 	if !fields.IsObject() || !strings.Contains(fields.Raw, "copy_to") && !strings.Contains(fields.Raw, `\u`) {
 		return false
 	}
@@ -42,10 +51,7 @@ func isCopyTarget(fields gjson.Result, depth int, path string) (isTarget bool) {
 		} else if isContainer(getType(definition)) {
 			member = "properties"
 		}
-		for _, target := range definition.Get("copy_to").ForEach {
-			isTarget = isTarget || target.Str == path
-		}
-		if isTarget || isCopyTarget(definition.Get(member), fieldDepth, path) {
+		if hasCopyTarget(definition, path) || isCopyTarget(definition.Get(member), fieldDepth, path) {
 			return true
 		}
 	}
