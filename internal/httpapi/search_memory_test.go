@@ -70,3 +70,28 @@ func TestScrollOfRoutingValuesPassesLargeDocuments(t *testing.T) {
 		requireField(t, response, "hits.hits.#._id", `["a"]`)
 	}
 }
+
+func TestBucketsAreReservedBeforeTheyAreBuilt(t *testing.T) {
+	const maxSize = 8 << 20
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: maxSize})
+	client.RequireStatus(200, "PUT /scans", `{"mappings":{"properties":{"time":{"type":"date"}}}}`)
+	client.RequireStatus(201, "PUT /scans/_doc/1?routing=P", `{"time":["2026-01-01","2026-02-14"]}`)
+	for options, expectedStatus := range map[string]int{
+		`"fixed_interval":"1d"`: 200, `"fixed_interval":"1m"`: 413, `"fixed_interval":"1s"`: 400,
+		`"fixed_interval":"4m","format":"yyyy'` + strings.Repeat("-", 240) + `'"`: 413,
+	} {
+		body := `{"size":0,"query":{"term":{"_routing":"P"}},"aggs":{"a":{"date_histogram":{"field":"time",` + options + "}}}}"
+		size := measureAllocatedSize(func() { client.RequireStatus(expectedStatus, "POST /scans/_search", body) })
+		if size > maxSize && !strings.Contains(options, "format") {
+			t.Errorf("%s: allocated %d bytes, expected at most %d", options, size, maxSize)
+		}
+	}
+}
+
+func TestLargeMappingsKeepTheirDottedNames(t *testing.T) {
+	client, _ := startServer(t)
+	properties := strings.ReplaceAll(buildWideObject(4000, `{"type":"long"}`), `":{`, strings.Repeat(".a", 20)+`":{`)
+	client.RequireStatus(200, "PUT /scans", `{"mappings":{"properties":`+properties+"}}")
+	client.RequireStatus(200, "PUT /scans/_mapping", `{"properties":{"0.b":{"type":"long"}}}`)
+	client.RequireStatus(200, "POST /scans/_search?sort=0.b,3999"+strings.Repeat(".a", 20), `{"query":{"term":{"_routing":"P"}}}`)
+}

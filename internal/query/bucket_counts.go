@@ -14,6 +14,8 @@ const (
 	maxMappedKeyCount, maxMappedKeysSize = 4 * MaxBucketCount, 2 * maxBucketKeysSize
 	// maxRunsSize suffices for the distinct values of the largest document.
 	maxRunsSize = 32 << 20
+	// minMergedRunSize is the least that addRun merges, which copies the whole run of the aggregation.
+	minMergedRunSize = maxRunsSize / 32
 	// MaxPassCount also suffices for those on a node of release 0.5.0, which has no runs.
 	MaxPassCount = 24
 )
@@ -91,8 +93,7 @@ func (b *bucketCounts) addCount(aggregationIndex int, key []byte, count uint64) 
 
 // addRun is addCount for each bucket of run, which has no key below the aggregation's range. It may keep the run's memory.
 func (b *bucketCounts) addRun(aggregationIndex int, run bucketRun) error {
-	const minMergedSize = maxRunsSize / 32 // A merge copies the whole run of the aggregation.
-	if r := &b.ranges[aggregationIndex]; r.isTerms && run.getSize() >= minMergedSize {
+	if r := &b.ranges[aggregationIndex]; r.isTerms && run.getSize() >= minMergedRunSize {
 		run.truncateAt(func(key []byte, _ int) bool { return !r.containsKey(key) })
 		r.run = mergeRuns(r.run, run, addCounts)
 		b.narrowRuns(maxRunsSize)

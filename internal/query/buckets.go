@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,26 +13,47 @@ import (
 	"syncset/internal/query/plan"
 )
 
-// fillHistogram adds the empty buckets between the first and the last key, and up to the extended bounds.
-func (b *bucketCounts) fillHistogram(aggregationIndex int, histogram *aggregation) error {
-	var keys []int64
-	for key := range b.ranges[aggregationIndex].buckets {
-		keys = append(keys, fields.DecodeInteger([]byte(key)))
+// findFilledRange returns the first and the last key of a histogram that has empty buckets, up to its extended bounds.
+func (b *bucketCounts) findFilledRange(aggregationIndex int, histogram *aggregation) (first, last int64, isFilled bool) {
+	buckets, lowest, highest := b.ranges[aggregationIndex].buckets, histogram.extendedKeys[0], histogram.extendedKeys[1]
+	if histogram.rounding == nil || histogram.minCount > 0 || b.ranges[aggregationIndex].isFinished || len(buckets) == 0 && (lowest == nil || highest == nil) {
+		return 0, 0, false
 	}
-	slices.Sort(keys)
-	lowest, highest := histogram.extendedKeys[0], histogram.extendedKeys[1]
-	if len(keys) == 0 && (lowest == nil || highest == nil) {
-		return nil
+	first, last = math.MaxInt64, math.MinInt64
+	for key := range buckets {
+		date := fields.DecodeInteger([]byte(key))
+		first, last = min(first, date), max(last, date)
 	}
-	if lowest != nil && (len(keys) == 0 || *lowest < keys[0]) {
-		keys = slices.Insert(keys, 0, *lowest)
+	if lowest != nil {
+		first = min(first, *lowest)
 	}
-	if highest != nil && *highest > keys[len(keys)-1] {
-		keys = append(keys, *highest)
+	if highest != nil {
+		last = max(last, *highest)
 	}
-	for key, exists := keys[0], true; exists && key <= keys[len(keys)-1]; key, exists = histogram.rounding.GetNextKey(key) {
-		if err := b.addCount(aggregationIndex, fields.AppendInteger(nil, key), 0); err != nil {
-			return err
+	return first, last, true
+}
+
+// fillHistograms adds the empty buckets, and reserves the memory for finishing the pass.
+func (m *Merger) fillHistograms() error {
+	var filledCount int64
+	for i := range m.query.aggregations {
+		if first, last, isFilled := m.buckets.findFilledRange(i, &m.query.aggregations[i]); isFilled {
+			filledCount += m.query.aggregations[i].rounding.EstimateBucketCount(first, last)
+		}
+	}
+	if filledCount > 2*MaxBucketCount {
+		return errTooManyBuckets
+	} else if err := m.reserveGrowth(filledBucketSize*min(int(filledCount), MaxBucketCount) + m.getFlushSize()); err != nil {
+		return err
+	}
+	for i := range m.query.aggregations {
+		histogram := &m.query.aggregations[i]
+		key, last, exists := m.buckets.findFilledRange(i, histogram)
+		for count := 0; exists && key <= last; count++ {
+			if err := cmp.Or(m.Budget.checkDeadline(count), m.buckets.addCount(i, fields.AppendInteger(nil, key), 0)); err != nil {
+				return err
+			}
+			key, exists = histogram.rounding.GetNextKey(key)
 		}
 	}
 	return nil
@@ -77,8 +99,8 @@ func (a *aggregation) addBuckets(result *aggregationResult, run bucketRun) {
 	truncateBuckets()
 }
 
-// appendResult appends the aggregation's member of a response. With hasTypedKeys, its name starts with its type.
-func (a *aggregation) appendResult(output []byte, result *aggregationResult, hasTypedKeys bool) []byte {
+// appendHeader appends the aggregation's member of a response, up to its first bucket. With hasTypedKeys, its name starts with its type.
+func (a *aggregation) appendHeader(output []byte, result *aggregationResult, hasTypedKeys bool) []byte {
 	name := a.name
 	if hasTypedKeys {
 		name = a.getTypeName() + "#" + name
@@ -86,15 +108,12 @@ func (a *aggregation) appendResult(output []byte, result *aggregationResult, has
 	if output = append(appendQuoted(output, name), ":{"...); a.rounding == nil {
 		output = fmt.Appendf(output, `"doc_count_error_upper_bound":0,"sum_other_doc_count":%d,`, result.otherCount)
 	}
-	output = append(output, `"buckets":[`...)
-	for i, returned := range result.buckets {
-		if i > 0 {
-			output = append(output, ',')
-		}
-		output = append(a.appendKey(append(output, '{'), []byte(returned.key)), `,"doc_count":`...)
-		output = append(strconv.AppendUint(output, returned.count, 10), '}')
-	}
-	return append(output, "]}"...)
+	return append(output, `"buckets":[`...)
+}
+
+func (a *aggregation) appendBucket(output []byte, returned countedKey) []byte {
+	output = append(a.appendKey(append(output, '{'), []byte(returned.key)), `,"doc_count":`...)
+	return append(strconv.AppendUint(output, returned.count, 10), '}')
 }
 
 func applyDirection(order int, isDescending bool) int {

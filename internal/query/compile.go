@@ -36,6 +36,8 @@ type Request struct {
 	SortClauses                      []gjson.Result
 	// Now is the date of "now" in date math.
 	Now int64
+	// Budget is charged for each field, whose definition can be as large as the mappings.
+	Budget Budget
 }
 
 // Query is a Request that is compiled for one index's mappings.
@@ -62,13 +64,14 @@ type compiler struct {
 	Query
 	// mappings is nil while only _id and _routing are compiled.
 	mappings               *mapping.Mappings
+	budget                 Budget
 	now                    int64
 	clauseCount, termCount int
 }
 
 // Compile validates request against mappings. An error wraps mapping.ErrUnmapped if adding a field would remove it.
 func Compile(request *Request, mappings *mapping.Mappings) (_ *Query, err error) {
-	c := compiler{Query: Query{Plan: &plan.Plan{}}, mappings: mappings, now: request.Now}
+	c := compiler{Query: Query{Plan: &plan.Plan{}}, mappings: mappings, budget: request.Budget, now: request.Now}
 	if request.Query.Exists() {
 		if c.Plan.Filter, err = c.compileFilter(request.Query, 1); err != nil {
 			return nil, err
@@ -185,7 +188,9 @@ func (c *compiler) addField(name string) (index uint32, err error) {
 	case name == "_score" || name == "_index" || name == "_seq_no" || name == "_version":
 		err = newUnsupportedError("field [%s] in a query, sort or aggregation", name)
 	default:
-		field, err = fields.Resolve(c.mappings, name)
+		if field, err = fields.Resolve(c.mappings, name); err == nil {
+			err = c.budget.reserveMemory(len(field.Path) + len(field.NullValue))
+		}
 	}
 	if err != nil {
 		return 0, err

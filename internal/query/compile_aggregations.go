@@ -96,6 +96,7 @@ func (c *compiler) addAggregation(name string, definition gjson.Result) error {
 func (a *aggregation) setTermsOptions(options map[string]gjson.Result) error {
 	var sizeError, countError error
 	a.size, sizeError = parseCount(options, "size", defaultTermCount, 1)
+	a.size = min(a.size, MaxBucketCount+1) // So many buckets are refused anyway.
 	a.minCount, countError = parseCount(options, "min_doc_count", 1, 1)
 	a.isOrderedByCount, a.isCountDescending = true, true
 	return cmp.Or(sizeError, countError)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -26,13 +27,15 @@ type Merger struct {
 	TotalCount uint64
 	// OmittedShardNumbers are those of the last result.
 	OmittedShardNumbers []uint32
+	// Budget may be set before the first result.
+	Budget Budget
 
 	query *Query
 	top   topHits
 	// buckets has the counts of the current pass, and results what the earlier ones have selected.
-	buckets   bucketCounts
-	results   []aggregationResult
-	passCount int
+	buckets                 bucketCounts
+	results                 []aggregationResult
+	passCount, reservedSize int
 	// matchChecksum is the sum of the results of the current pass, and firstChecksum that of the first.
 	matchChecksum, firstChecksum uint64
 }
@@ -45,6 +48,10 @@ func (q *Query) NewMerger(hitCount int) *Merger {
 
 // AddResult adds the result of a shard of index. The hits refer to its documents.
 func (m *Merger) AddResult(index *protocol.Index, result *protocol.ReadResult) error {
+	decodedSize := result.Query.GetSize() + hitSize*len(result.Documents)
+	if err := m.reserveGrowth(2 * decodedSize); err != nil {
+		return err
+	}
 	var partial plan.Partial
 	switch {
 	case result.Query == nil || proto.Unmarshal(result.Query.Partial, &partial) != nil:
@@ -70,17 +77,19 @@ func (m *Merger) AddResult(index *protocol.Index, result *protocol.ReadResult) e
 	}
 	m.matchChecksum += partial.MatchChecksum
 	for i, encoded := range partial.Aggregations {
-		if err := m.addBuckets(i, encoded); err != nil {
+		if err := m.addBuckets(i, encoded, decodedSize); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (m *Merger) addBuckets(aggregationIndex int, encoded []byte) error {
+func (m *Merger) addBuckets(aggregationIndex int, encoded []byte, decodedSize int) error {
 	run, endKey, isValid := decodeRun(encoded)
 	if !isValid {
 		return ErrMalformedResult
+	} else if err := m.reserveGrowth(decodedSize + m.buckets.getAdditionSize(aggregationIndex, run)); err != nil {
+		return err
 	} else if len(endKey) > 0 {
 		m.buckets.lowerEndKey(aggregationIndex, string(endKey))
 	}
@@ -100,11 +109,10 @@ func (m *Merger) GetHits() ([]Hit, error) {
 	return m.top.hits, err
 }
 
-// GetSize returns the approximate memory in bytes of the sort keys and buckets.
+// GetSize returns the approximate memory in bytes of the hits and buckets, without the documents.
 func (m *Merger) GetSize() int {
-	const bucketOverheadSize = 64
 	bucketCount, keysSize := m.measureResults()
-	return m.top.keysSize + m.buckets.keysSize + m.buckets.getRunsSize() + keysSize + bucketOverheadSize*(m.buckets.bucketCount+bucketCount)
+	return m.top.keysSize + hitSize*len(m.top.hits) + m.buckets.keysSize + m.buckets.getRunsSize() + keysSize + bucketSize*(m.buckets.bucketCount+bucketCount)
 }
 
 func (m *Merger) measureResults() (bucketCount, keysSize int) {
@@ -125,12 +133,8 @@ func (m *Merger) FinishPass() (isComplete bool, err error) {
 		return false, ErrMatchesChanged
 	}
 	m.passCount, m.matchChecksum, isComplete = m.passCount+1, 0, true
-	for i := range m.query.aggregations {
-		if aggregation := &m.query.aggregations[i]; aggregation.rounding != nil && aggregation.minCount == 0 {
-			if err := m.buckets.fillHistogram(i, aggregation); err != nil {
-				return false, err
-			}
-		}
+	if err := m.fillHistograms(); err != nil {
+		return false, err
 	}
 	m.buckets.flushAll(maxRunsSize)
 	for i, r := range m.buckets.ranges {
@@ -159,14 +163,30 @@ func (m *Merger) AdvancePlan(encodedPlan []byte) ([]byte, error) {
 	return proto.Marshal(&next)
 }
 
-// AppendAggregations appends the aggregations object of a response, or nothing if the request has none. It follows the last pass.
-func (m *Merger) AppendAggregations(output []byte, hasTypedKeys bool) []byte {
-	separator := byte('{')
-	for i := range m.query.aggregations {
-		output, separator = m.query.aggregations[i].appendResult(append(output, separator), &m.results[i], hasTypedKeys), ','
+// FormatAggregations returns the aggregations object of a response, or nil if the request has none. It follows the last pass.
+func (m *Merger) FormatAggregations(hasTypedKeys bool) (output []byte, err error) {
+	if len(m.results) == 0 {
+		return nil, nil
 	}
-	if separator == ',' {
-		output = append(output, '}')
+	// pending has the text that output lacks.
+	pending := []byte{'{'}
+	for i := range m.results {
+		aggregation := &m.query.aggregations[i]
+		if i > 0 {
+			pending = append(pending, ',')
+		}
+		pending = aggregation.appendHeader(pending, &m.results[i], hasTypedKeys)
+		for j, returned := range m.results[i].buckets {
+			if j > 0 {
+				pending = append(pending, ',')
+			}
+			pending = aggregation.appendBucket(pending, returned)
+			output, err = m.appendOutput(output, pending)
+			if pending, err = pending[:0], cmp.Or(err, m.Budget.checkDeadline(j)); err != nil {
+				return nil, err
+			}
+		}
+		pending = append(pending, "]}"...)
 	}
-	return output
+	return m.appendOutput(output, append(pending, '}'))
 }

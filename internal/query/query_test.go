@@ -75,7 +75,8 @@ func executeSearch(mappings, body string, documents []referenceDocument, pageSiz
 		result.keys = append(result.keys, hit.Index.Name+"/"+hit.Document.Key.GetRouting()+"/"+hit.Document.Key.GetID())
 		result.sortValues = append(result.sortValues, string(compiled.AppendSortValues(nil, hits, i)))
 	}
-	result.totalCount, result.aggregations = int(merger.TotalCount), gjson.ParseBytes(merger.AppendAggregations(nil, false))
+	aggregations, _ := merger.FormatAggregations(false) // Only a Budget fails.
+	result.totalCount, result.aggregations = int(merger.TotalCount), gjson.ParseBytes(aggregations)
 	return result, hitsError
 }
 

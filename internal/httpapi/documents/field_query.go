@@ -64,7 +64,8 @@ func (s *search) parseFieldQuery(call *rest.Call, body gjson.Result) error {
 			request.SortClauses = append(request.SortClauses, clause)
 		}
 	}
-	for _, clause := range call.GetList("sort") {
+	parameterClauses := call.GetList("sort")
+	for _, clause := range parameterClauses[:min(len(parameterClauses), query.MaxSortClauseCount+1)] {
 		var value any = clause
 		if field, order, hasOrder := strings.Cut(clause, ":"); hasOrder {
 			value = map[string]string{field: order}
@@ -88,8 +89,21 @@ func (s *search) parseFieldQuery(call *rest.Call, body gjson.Result) error {
 	return nil
 }
 
+// newQueryBudget returns the query.Budget of call.
+func newQueryBudget(call *rest.Call) query.Budget {
+	deadline := call.GetDeadline()
+	return func(size int) error {
+		if time.Now().After(deadline) {
+			return rest.NewError(http.StatusServiceUnavailable, "search_phase_execution_exception", "the search did not finish within its timeout of %s", call.GetTimeout())
+		}
+		return call.ReserveMemory(size)
+	}
+}
+
 func convertQueryError(err error) error {
-	if _, isSyntaxError := errors.AsType[query.SyntaxError](err); isSyntaxError {
+	if refusal, isRefusal := errors.AsType[*rest.Error](err); isRefusal {
+		return refusal
+	} else if _, isSyntaxError := errors.AsType[query.SyntaxError](err); isSyntaxError {
 		return newParsingError("%v", err)
 	} else if errors.Is(err, query.ErrMalformedResult) {
 		return err
@@ -106,15 +120,12 @@ func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices
 	if len(indices)*routingCount > maxQueryReadCount {
 		return rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads for a search by fields", routingCount, len(indices), maxQueryReadCount)
 	}
-	q.compiled, q.plans = nil, queryPlans{}
+	q.compiled, q.plans, q.request.Budget = nil, queryPlans{}, newQueryBudget(call)
 	plansByMappings, sentSize := map[[2]string]*protocol.QueryPlan{}, 0
 	for _, index := range indices {
 		mappings := [2]string{jsonvalue.View(index.Settings.Mappings).Raw, index.Settings.OtherSettings[catalog.SettingIndexedFields]}
 		if plansByMappings[mappings] == nil {
 			encoded, err := q.compilePlan(index)
-			if err == nil {
-				err = call.ReserveMemory(len(encoded))
-			}
 			if err != nil {
 				return err
 			}
@@ -150,6 +161,9 @@ func (q *fieldQuery) compilePlan(index *protocol.Index) (encoded []byte, err err
 		q.compiled = compiled
 	} else if err := q.compiled.CheckMergeable(compiled); err != nil {
 		return nil, convertQueryError(err)
+	}
+	if err := q.request.Budget(proto.Size(compiled.Plan)); err != nil {
+		return nil, err
 	}
 	return proto.Marshal(compiled.Plan)
 }

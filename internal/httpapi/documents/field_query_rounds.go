@@ -22,7 +22,7 @@ type queryRounds struct {
 	template protocol.Read
 	// groups is nil unless the query is indexed.
 	groups *shardGroups
-	// keptSize is the memory of the merged result when it was last copied.
+	// keptSize is the memory of the hits' documents when it was last copied.
 	keptSize int
 }
 
@@ -41,7 +41,7 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 		fieldQuery: s.fieldQuery, merger: s.fieldQuery.compiled.NewMerger(hitCount), budget: resultBudget{call: call},
 		template: protocol.Read{Kind: protocol.ReadSearch, AliasVersion: s.aliasVersion, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
 	}
-	result.shardCount = countShards(reads)
+	result.shardCount, r.merger.Budget = countShards(reads), newQueryBudget(call)
 	release := func() {}
 	if r.isIndexed {
 		if release, err = h.indexedSearches.admitSearch(call.GetDeadline()); err != nil {
@@ -63,6 +63,7 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 	if r.groups.isTotalIncomplete(r.merger.TotalCount) {
 		release()
 		r.budget.shrinkTo(0)
+		call.ReleaseMemory(r.merger.GetReservedSize())
 		r.hasUnevenMatches = true
 		return h.executeQueryRounds(call, s, reads, false, needsSource)
 	}
@@ -70,11 +71,15 @@ func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardR
 	for i := range r.hits {
 		result.hits[i] = hit{index: r.hits[i].Index, document: &r.hits[i].Document}
 	}
-	r.aggregations = r.merger.AppendAggregations(nil, call.GetBool("typed_keys", false))
 	if getSourceSize(result.hits[:min(s.from+s.size, len(result.hits))]) > maxResultSize {
 		return result, errResultTooLarge
 	}
-	return result, call.ReserveMemory(2 * (r.merger.GetSize() + len(r.aggregations)))
+	if r.aggregations, err = r.merger.FormatAggregations(call.GetBool("typed_keys", false)); err != nil {
+		return result, err
+	}
+	// The response repeats the aggregations and the sort values.
+	call.ReleaseMemory(r.merger.GetReservedSize())
+	return result, call.ReserveMemory(2*r.merger.GetSize() + cap(r.aggregations) + len(r.aggregations))
 }
 
 // executePass adds the results of all reads to the merger. It modifies reads.
@@ -85,8 +90,8 @@ func (h *handlers) executePass(call *rest.Call, r *queryRounds, plans queryPlans
 		reads = r.groups.groupReads(reads)
 	}
 	for roundSize := min(maxReadCount, maxRoundHitCount/max(1, int(r.template.Limit))); len(reads) > 0; checksCatalog = false {
-		requests := r.buildRequests(plans, reads[:min(roundSize, len(reads))])
-		if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), checksCatalog); err != nil {
+		requests, err := h.executeRound(call, r, plans, reads[:min(roundSize, len(reads))], checksCatalog)
+		if err != nil {
 			return err
 		}
 		refused, err := r.mergeResults(requests, reads)
@@ -123,15 +128,25 @@ func (r *queryRounds) startNextPass(previous queryPlans) (queryPlans, error) {
 	return next, nil
 }
 
-// buildRequests covers a non-empty prefix of reads.
-func (r *queryRounds) buildRequests(plans queryPlans, reads []shardRead) (requests []protocol.Request) {
-	r.budget.err = nil
-	for size := 0; len(requests) < len(reads) && size < maxRoundRequestSize; {
-		planned, read := reads[len(requests)], r.template
-		read.Routing, read.Query = planned.routing, r.groups.extendPlan(plans[planned.index], planned.shard)
-		requests, size = append(requests, protocol.Request{Shard: planned.shard, Read: &read, ResultBudget: &r.budget}), size+read.GetSize()
+// executeRound covers a non-empty prefix of reads.
+func (h *handlers) executeRound(call *rest.Call, r *queryRounds, plans queryPlans, reads []shardRead, checksCatalog bool) ([]protocol.Request, error) {
+	count, size := 0, 0
+	for ; count < len(reads) && size < maxRoundRequestSize; count++ {
+		size += plans[reads[count].index].GetSize() + len(reads[count].routing)
 	}
-	return requests
+	// A read can have its own copy of the plan, and its frame has another.
+	if err := call.ReserveMemory(2 * size); err != nil {
+		return nil, err
+	}
+	defer call.ReleaseMemory(2 * size)
+	requests := make([]protocol.Request, count)
+	for i, planned := range reads[:count] {
+		read := r.template
+		read.Routing, read.Query = planned.routing, r.groups.extendPlan(plans[planned.index], planned.shard)
+		requests[i] = protocol.Request{Shard: planned.shard, Read: &read, ResultBudget: &r.budget}
+	}
+	r.budget.err = nil
+	return requests, h.catalog.ExecuteRequests(requests, call.GetDeadline(), checksCatalog)
 }
 
 // mergeResults returns the reads that must be repeated, as collectHits does.
@@ -161,7 +176,7 @@ func (r *queryRounds) mergeResults(requests []protocol.Request, reads []shardRea
 
 // releaseResults copies the hits, so that the shards' results can be collected.
 func (r *queryRounds) releaseResults() {
-	r.keptSize = r.merger.GetSize()
+	r.keptSize = 0
 	for i := range r.hits {
 		document := &r.hits[i].Document
 		document.Key, document.Source = protocol.Key(strings.Clone(string(document.Key))), bytes.Clone(document.Source)
