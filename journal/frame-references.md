@@ -12,9 +12,10 @@ So every place where a small message waits could hold a thousand times its charg
 | Copy every small entry as it enters a tail | A trial build stayed at 278 to 301 MiB. It costs two allocations and a copy per write and copy, on the request path, although nearly all entries are gone within milliseconds |
 | Charge a frame while anything refers to it | Needs a reference count in every message. A stalled shard with 16 MiB of budget would then refuse after 50 writes |
 | Keep no entries for a copy on a full disk | Fixes one of the two bugs |
-| Copy what is still there after 20 to 40 ms | Chosen |
+| Copy what is still there after 20 to 40 ms | The first version. Saturating batches wait 33 ms, so many entries were copied: 20,300 to 21,100 writes per CPU-second, against 22,500 to 23,600 in 0.5.0 |
+| The same after 50 to 100 ms | Chosen |
 
-A stripe lists the copies that have received anything. Every 20 ms it copies what it had already seen in the pass before, so a node holds at most 40 ms of frames.
+A stripe lists the copies that have received anything. Every 50 ms it copies what it had already seen in the pass before, so a node holds at most 100 ms of frames.
 A healthy write pays one flag test, and a comparison of sequence numbers. Under overload each entry is copied once. A document of 1 MiB or more stays in its frame, of which it is at least half.
 
 The key in a primary's map of the latest entries refers to the frame too, and Go replaces it only on an assignment. The routing values of inherited entries were kept for the whole term.

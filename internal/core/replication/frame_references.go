@@ -11,7 +11,7 @@ import (
 // size is charged to a budget, so one that waits gets memory of its own. Most are gone before that. See journal/frame-references.md.
 const (
 	// detachInterval separates the passes over the waiting messages. Each is copied in its second pass.
-	detachInterval = 20 * time.Millisecond
+	detachInterval = 50 * time.Millisecond
 	// minSharedSourceSize exempts a document that is at least half of its frame.
 	minSharedSourceSize = 1 << 20
 )
