@@ -2,6 +2,9 @@ package indices
 
 import (
 	"cmp"
+	"net/http"
+	"sync"
+	"time"
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
@@ -27,14 +30,22 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 	if err = cmp.Or(err, catalog.ValidateMappings(body)); err != nil {
 		return err
 	}
-	update, _ := mapping.Parse(body)
+	// Each step scans large mappings once for each of their levels.
+	checkDeadline := func() error {
+		if time.Now().After(call.GetDeadline()) {
+			return rest.NewError(http.StatusServiceUnavailable, "timeout_exception", "the mappings were not merged within the timeout of %s", call.GetTimeout())
+		}
+		return nil
+	}
+	parseUpdate := sync.OnceValues(func() (*mapping.Mappings, error) { return mapping.Parse(body) })
 	_, err = h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
 		if len(call.Body) == 0 {
 			return nil, rest.NewValidationError("mapping source is missing")
-		} else if err := reserveUpdate(index.Settings.Mappings); err != nil {
+		} else if err := cmp.Or(checkDeadline(), reserveUpdate(index.Settings.Mappings)); err != nil {
 			return nil, err
 		}
-		if err := catalog.CheckMappingUpdate(index, update); err != nil {
+		update, _ := parseUpdate()
+		if err := cmp.Or(catalog.CheckMappingUpdate(index, update), checkDeadline()); err != nil {
 			return nil, err
 		}
 		mappings := []byte(cmp.Or(string(index.Settings.Mappings), "{}"))
@@ -42,6 +53,9 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 			mappings, _ = document.Merge(mappings, []byte(`{"_meta":null}`))
 		}
 		mappings = mapping.Update(mappings, call.Body)
+		if err := checkDeadline(); err != nil {
+			return nil, err
+		}
 		definition := catalog.Definition{Settings: catalog.FormatIndexSettings(index.Settings), Mappings: mappings}
 		settings, err := definition.Resolve(h.catalog.GetState())
 		if err == nil && settings.IsRoutingRequired != index.Settings.IsRoutingRequired {

@@ -46,7 +46,7 @@ type nodeKey struct {
 type node struct {
 	nodeKey
 	fieldType string
-	// definition is JSON text. It is empty for an object that only a dotted name implies.
+	// definition is JSON text, without the content of its properties. It is empty for an object that only a dotted name implies.
 	definition   string
 	isMultiField bool
 }
@@ -103,22 +103,35 @@ func (p *parser) addFields(parent *node, depth int, fields gjson.Result, areMult
 		if selectedCount < len(segments) {
 			continue
 		}
-		field = p.addNode(node{nodeKey{field, segments[len(segments)-1]}, getType(definition), definition.Raw, areMultiFields})
+		parameters, properties := separateProperties(definition)
+		field = p.addNode(node{nodeKey{field, segments[len(segments)-1]}, getType(parameters), parameters.Raw, areMultiFields})
 		if isContainer(field.fieldType) {
-			p.addFields(field, fieldDepth, definition.Get("properties"), false)
+			p.addFields(field, fieldDepth, properties, false)
 		} else {
-			p.addFields(field, fieldDepth, definition.Get("fields"), true)
+			p.addFields(field, fieldDepth, parameters.Get("fields"), true)
 		}
 	}
 }
 
-// getType returns "" for a definition without a type.
-func getType(definition gjson.Result) string {
-	declaredType := definition.Get("type")
-	if !declaredType.Exists() && (definition.Get("properties").Exists() || definition.Get("enabled").Exists()) {
-		return typeObject
+// separateProperties empties the properties of definition, which each lookup of a parameter would scan again.
+func separateProperties(definition gjson.Result) (parameters, properties gjson.Result) {
+	if properties = gjson.Get(definition.Raw, "properties"); !properties.IsObject() {
+		return definition, properties
 	}
-	return declaredType.Str
+	return gjson.Parse(definition.Raw[:properties.Index] + "{}" + definition.Raw[properties.Index+len(properties.Raw):]), properties
+}
+
+// getType returns "" for a definition without a type.
+func getType(definition gjson.Result) (fieldType string) {
+	for name, value := range definition.ForEach {
+		switch name.Str {
+		case "type":
+			return value.Str
+		case "properties", "enabled":
+			fieldType = typeObject
+		}
+	}
+	return fieldType
 }
 
 func isContainer(fieldType string) bool {
