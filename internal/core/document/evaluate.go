@@ -47,8 +47,10 @@ func Evaluate(write *protocol.Write, current *protocol.Document, merges MergeCac
 		// An update that omits a routing value equal to the id must not drop the document from its history.
 		hasRouting = hasRouting || current.HasRouting
 		var isChanged bool
-		source, isChanged = merges.mergeSources(current.Source, write.Source)
-		if !isChanged && write.Flags&protocol.FlagDetectNoop != 0 {
+		if source, isChanged = merges.mergeSources(current.Source, write.Source); source == nil {
+			result.Outcome = protocol.OutcomeUnavailable
+			return result, entry, false
+		} else if !isChanged && write.Flags&protocol.FlagDetectNoop != 0 {
 			result.Outcome, result.Source = protocol.OutcomeNoop, getReturnedSource(write, current.Source)
 			return result, entry, false
 		}

@@ -33,7 +33,13 @@ func NewMergeCache(writes []protocol.Write, documents []protocol.Document) Merge
 	return cache
 }
 
+// mergeSources returns nil if source cannot be parsed. A panic would end one primary after another as the update is repeated.
 func (c MergeCache) mergeSources(source, changes []byte) (merged []byte, isChanged bool) {
+	defer func() {
+		if recover() != nil {
+			merged = nil
+		}
+	}()
 	if c == nil {
 		return Merge(source, changes)
 	}
