@@ -33,8 +33,8 @@ func executeUntil(deadline time.Time, execute func(isExpired *atomic.Bool) (prot
 	return result, err
 }
 
-// ExecuteQuery is Read, or with isBounded ReadBounded, for a read with a Query. It ends at deadline, unless that is zero.
-func (e *Engine) ExecuteQuery(copyID protocol.CopyID, read *protocol.Read, isBounded bool, deadline time.Time) (protocol.ReadResult, error) {
+// ReadUntil is Read, or with isBounded ReadBounded. A search ends with ErrQueryExpired at deadline, unless that is zero.
+func (e *Engine) ReadUntil(copyID protocol.CopyID, read *protocol.Read, isBounded bool, deadline time.Time) (protocol.ReadResult, error) {
 	return executeUntil(deadline, func(isExpired *atomic.Bool) (protocol.ReadResult, error) {
 		return e.executeRead(copyID, read, readMode{isBounded: isBounded, isExpired: isExpired})
 	})

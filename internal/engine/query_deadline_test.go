@@ -25,7 +25,7 @@ func TestQueryEndsAtItsDeadline(t *testing.T) {
 	routed.Routing = "r1"
 	for timeout, expected := range map[time.Duration]error{time.Hour: nil, -time.Second: ErrQueryExpired} {
 		_, indexedError := e.ExecuteIndexedQuery(&IndexedQuery{Read: indexed, Copies: []protocol.CopyID{1}, Deadline: time.Now().Add(timeout)})
-		_, routedError := e.ExecuteQuery(1, routed, false, time.Now().Add(timeout))
+		_, routedError := e.ReadUntil(1, routed, false, time.Now().Add(timeout))
 		if !errors.Is(indexedError, expected) || !errors.Is(routedError, expected) {
 			t.Errorf("timeout=%s: the errors are %v and %v, expected %v", timeout, indexedError, routedError, expected)
 		}
@@ -35,6 +35,8 @@ func TestQueryEndsAtItsDeadline(t *testing.T) {
 		indexedResult, _ := e.executeIndexedQuery(&IndexedQuery{Read: indexed, Copies: []protocol.CopyID{1}}, isExpired)
 		routedResult, _ := e.executeRead(1, routed, readMode{isExpired: isExpired})
 		requireEqual(t, "matches that expired queries have evaluated", indexedResult.TotalCount+routedResult.TotalCount, uint64(0))
+		scanResult, _ := e.executeRead(1, &protocol.Read{Kind: protocol.ReadSearch, Limit: 1}, readMode{isExpired: isExpired})
+		requireEqual(t, "matches of an expired scan", scanResult.TotalCount, uint64(0))
 		return routedResult, nil
 	})
 	if !errors.Is(err, ErrQueryExpired) {

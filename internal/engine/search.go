@@ -63,7 +63,10 @@ func (s searchScan) collectHits(v *view) (hits []protocol.Document, matchCount u
 	err = v.scanDocuments("", skipSource, func(document *protocol.Document, _ []byte) bool {
 		visitedSize, recordCount = visitedSize+getDocumentSize(document), recordCount+1
 		isLarge := visitedSize > e.options.maxBoundedSearchSize
-		if s.maxRecordCount > 0 && (recordCount > s.maxRecordCount || isLarge && recordCount > int(read.Limit)) {
+		if s.mode.isExpired != nil && s.mode.isExpired.Load() {
+			stopError = ErrQueryExpired
+			return false
+		} else if s.maxRecordCount > 0 && (recordCount > s.maxRecordCount || isLarge && recordCount > int(read.Limit)) {
 			stopError = errLongHistory
 			return false
 		} else if s.mode.isBounded && isLarge {

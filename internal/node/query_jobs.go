@@ -15,14 +15,14 @@ const (
 	maxLargeQueryWorkers = 1
 )
 
-// setQueryDeadline starts the timeout of a query when its job is first started.
+// setQueryDeadline starts the timeout of a search when its job is first started.
 func setQueryDeadline(job *replication.ReadJob) {
-	if plan := job.Read.Query; plan != nil && plan.TimeoutMs != 0 && job.QueryDeadline == 0 {
-		job.QueryDeadline = time.Since(processStartTime) + time.Duration(plan.TimeoutMs)*time.Millisecond
+	if job.Read.TimeoutMs != 0 && job.QueryDeadline == 0 {
+		job.QueryDeadline = time.Since(processStartTime) + time.Duration(job.Read.TimeoutMs)*time.Millisecond
 	}
 }
 
-// getQueryDeadline returns the zero time for a query without a timeout.
+// getQueryDeadline returns the zero time for a read without a timeout.
 func getQueryDeadline(job *replication.ReadJob) time.Time {
 	if job.QueryDeadline == 0 {
 		return time.Time{}
@@ -33,7 +33,7 @@ func getQueryDeadline(job *replication.ReadJob) time.Time {
 // executeQuery gives a small query its result at once. A large one comes back as a scan, and then waits only for other large ones.
 func (p *workerPool) executeQuery(job replication.Job) (isDone bool) {
 	readJob := job.(*replication.ReadJob)
-	result, err := p.engine.ExecuteQuery(readJob.Copy, readJob.Read, !readJob.IsScan, getQueryDeadline(readJob))
+	result, err := p.engine.ReadUntil(readJob.Copy, readJob.Read, !readJob.IsScan, getQueryDeadline(readJob))
 	p.finishQuery(readJob, result, err)
 	return true
 }

@@ -22,7 +22,7 @@ func (p *workerPool) executeScan(job *replication.ReadJob) (protocol.ReadResult,
 			return result, nil
 		}
 	}
-	return p.engine.Read(job.Copy, job.Read)
+	return p.engine.ReadUntil(job.Copy, job.Read, false, getQueryDeadline(job))
 }
 
 // readLog returns no entries if the log lacks fromSeqNo or cannot be read.

@@ -140,7 +140,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		Request: protocol.RequestID{Origin: f.origin, Number: call.requestNumber},
 		Number:  call.attemptNumber, Shard: shard.Id, Term: call.term,
 		PrimaryIncarnation: node.Incarnation, InDoubtSince: call.inDoubtSince,
-		Writes: writes, Read: call.Request.Read.ApplyQueryTimeout(call.Deadline - f.now),
+		Writes: writes, Read: f.addReadTimeout(call),
 	}
 	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
 }

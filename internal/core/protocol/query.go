@@ -3,10 +3,9 @@ package protocol
 import (
 	"bytes"
 	"encoding/binary"
-	"time"
 )
 
-// queryTimeoutTag is that of field 601 of a plan, a varint. On the wire, that field precedes QueryPlan.Encoded, so that
+// queryTimeoutTag is that of field 601 of a plan, a varint with Read.TimeoutMs. On the wire, that field precedes QueryPlan.Encoded, so that
 // release 0.5.0 skips it as an unknown one.
 var queryTimeoutTag = []byte{0xc8, 0x25}
 
@@ -15,8 +14,6 @@ var queryTimeoutTag = []byte{0xc8, 0x25}
 // Only package query interprets it.
 type QueryPlan struct {
 	Encoded []byte
-	// TimeoutMs, unless zero, is how much longer the sender of an attempt waits for its result.
-	TimeoutMs uint32
 }
 
 // QueryResult answers a QueryPlan, together with the documents and the total count of its ReadResult.
@@ -43,32 +40,21 @@ func (r *QueryResult) GetSize() int {
 	return len(r.Partial)
 }
 
-// ApplyQueryTimeout returns a copy of a read with a Query, whose evaluation ends after timeout. It returns any other read, or nil, as it is.
-func (r *Read) ApplyQueryTimeout(timeout time.Duration) *Read {
-	if r == nil || r.Query == nil {
-		return r
-	}
-	const maxTimeout = 24 * time.Hour
-	limited := *r
-	limited.Query = &QueryPlan{Encoded: r.Query.Encoded, TimeoutMs: uint32(min(max(timeout, 0), maxTimeout).Milliseconds()) + 1}
-	return &limited
-}
-
-func appendQueryPlan(frame []byte, plan *QueryPlan) []byte {
+func appendQueryPlan(frame []byte, plan *QueryPlan, timeoutMs uint32) []byte {
 	var buffer [8]byte
 	prefix := buffer[:0]
-	if plan.TimeoutMs != 0 {
-		prefix = binary.AppendUvarint(append(prefix, queryTimeoutTag...), uint64(plan.TimeoutMs))
+	if timeoutMs != 0 {
+		prefix = binary.AppendUvarint(append(prefix, queryTimeoutTag...), uint64(timeoutMs))
 	}
 	return append(append(AppendUvarints(frame, uint64(len(prefix)+len(plan.Encoded))), prefix...), plan.Encoded...)
 }
 
-func (d *Decoder) readQueryPlan() *QueryPlan {
+func (d *Decoder) readQueryPlan() (_ *QueryPlan, timeoutMs uint32) {
 	encoded := d.readBytes()
 	remainder, hasTimeout := bytes.CutPrefix(encoded, queryTimeoutTag)
-	timeoutMs, size := binary.Uvarint(remainder)
-	if !hasTimeout || size <= 0 || uint32(timeoutMs) == 0 {
-		return &QueryPlan{Encoded: encoded}
+	value, size := binary.Uvarint(remainder)
+	if !hasTimeout || size <= 0 || uint32(value) == 0 {
+		return &QueryPlan{Encoded: encoded}, 0
 	}
-	return &QueryPlan{Encoded: remainder[size:], TimeoutMs: uint32(timeoutMs)}
+	return &QueryPlan{Encoded: remainder[size:]}, uint32(value)
 }
