@@ -50,12 +50,10 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 	existing := state.Users[name]
 	// From cluster.VersionUserStamps on, the state machine replaces the versions with those of the commit.
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
-	if state.HasVersion(cluster.VersionStandby) {
-		user.ChangeVersion, user.CreationVersion = state.Version+1, existing.GetCreationVersion()
-		user.SourceStateVersion = existing.GetSourceStateVersion() // A tail reports such a user if its source has deleted it.
-		if existing == nil {
-			user.CreationVersion = user.ChangeVersion
-		}
+	user.ChangeVersion, user.CreationVersion = state.Version+1, existing.GetCreationVersion()
+	user.SourceStateVersion = existing.GetSourceStateVersion() // A tail reports such a user if its source has deleted it.
+	if existing == nil {
+		user.CreationVersion = user.ChangeVersion
 	}
 	var grantsErr, passwordErr error
 	if u.Grants != nil || existing == nil {

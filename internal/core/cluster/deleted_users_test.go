@@ -10,7 +10,7 @@ import (
 func TestUserTombstonesAreBoundedAndLastUntilTheTailIsClosed(t *testing.T) {
 	settings, pending := &protocol.IndexSettings{ShardCount: 1, RoutingShardCount: 1, MinInSyncCopies: 1}, &protocol.StandbyPromotion{Phase: protocol.StandbyPromotion_TAIL_PENDING}
 	state := BuildState(&protocol.StateDelta{Version: 1, Indices: []*protocol.Index{{Name: "scans", Uuid: "uuid", Settings: settings, StandbyPromotion: pending}}})
-	state.ClusterID, state.ClusterVersion = "west", VersionStandby
+	state.ClusterID, state.ClusterVersion = "west", Version5
 	applyRequest := func(request *protocol.AdminRequest) {
 		state, _, _ = Apply(state, &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_Admin{Admin: request}}}})
 	}

@@ -12,7 +12,7 @@ import (
 func TestMetadataIsAppliedInTheOrderOfItsReadsAndNotAfterAPromotion(t *testing.T) {
 	settings := &protocol.IndexSettings{ShardCount: 1, RoutingShardCount: 1, MinInSyncCopies: 1, OtherSettings: map[string]string{SettingStandby: "true"}}
 	state := BuildState(&protocol.StateDelta{Version: 1, Indices: []*protocol.Index{{Name: "scans", Uuid: "uuid", Settings: settings}}})
-	state.ClusterID, state.ClusterVersion = "west", VersionStandby
+	state.ClusterID, state.ClusterVersion = "west", Version5
 	applyRequest := func(request *protocol.AdminRequest) protocol.AdminError {
 		next, _, results := Apply(state, &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_Admin{Admin: request}}}})
 		state = next
@@ -68,7 +68,7 @@ func TestStandbyExpiresOnlyThroughItsConfirmedClock(t *testing.T) {
 	const retention = 10 * time.Second
 	settings := &protocol.IndexSettings{ShardCount: 1, RoutingShardCount: 1, MinInSyncCopies: 1, RetentionNs: int64(retention)}
 	state := BuildState(&protocol.StateDelta{Version: 1, Indices: []*protocol.Index{{Name: "scans", Uuid: "uuid", Settings: settings}}, Shards: []*protocol.Shard{{}}})
-	state.ClusterID, state.ClusterVersion, state.RetentionClock = "west", VersionStandby, time.Minute
+	state.ClusterID, state.ClusterVersion, state.RetentionClock = "west", Version5, time.Minute
 	requireExpiredSeconds := func(expected time.Duration, request *protocol.AdminRequest) {
 		t.Helper()
 		tick := &protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: int64(state.RetentionClock + time.Minute)}}
