@@ -164,7 +164,7 @@ func TestMigrationComparesLargeDocuments(t *testing.T) {
 
 func TestMigrationRollsBackPurgedAndConcurrentDeletions(t *testing.T) {
 	m := startSmallMigration(t, "--tombstone-retention=1s")
-	m.source.RequireStatus(200, "PUT /"+m.index+"/_settings", `{"index.gc_deletes":0}`) // As after 60 s with the default.
+	m.source.RequireStatus(200, "PUT /"+m.index+"/_settings", `{"index.gc_deletes":-1}`) // As after 60 s with the default.
 	writeScans(t, m.source, m.index, 100, "0")
 	writeScans(t, m.target, m.index, 100, "0")
 	m.runBlock(m.writeBlockBlock, true)
@@ -193,6 +193,7 @@ func TestMigrationRollsBackPurgedAndConcurrentDeletions(t *testing.T) {
 	_ = m.newCommand(m.rollbackBlock).Run() // It may list the line of that document.
 	m.source.RequireStatus(404, "GET /"+m.index+"/_doc/state", "")
 	m.target.RequireStatus(404, "GET /"+m.index+"/_doc/state", "")
+	m.runBlock(m.rollbackBlock, true)
 	m.source.RequireStatus(200, "DELETE /"+m.index+"/_doc/only-here", "")
 	m.runBlock(m.compareBlock, true)
 }
