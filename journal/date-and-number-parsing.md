@@ -29,6 +29,7 @@ Each of these was written from Java's documentation first, and corrected by the 
 - `MMMM` and `EEEE` have three letters in the root locale.
 - `-1.5` in `epoch_second` is half a second before 1970.
 - A `long` keeps all digits of a string, but only those of a double for a number with a fraction. An `unsigned_long` keeps both, and an `integer` neither.
+- A query may compare a `byte` with 1000, and an `unsigned_long` with -1. The first test missed those 400s, because it searched only for values that a document could have.
 
 syncset follows OpenSearch in all of these. It does not where OpenSearch contradicts itself: that ignores `time_zone` for `basic_date`, finds nothing below the highest `unsigned_long`, and compares a bound with over 15 digits partly as a double.
 Release 0.5.0 read some values that OpenSearch refuses, such as a `date_time` without a fraction. Those are still read, after all alternatives have failed, so that they do not vanish from searches.

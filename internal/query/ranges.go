@@ -99,8 +99,8 @@ func (b *rangeBuilder) computeBoundary(value gjson.Result, isAbove bool) (bounda
 		if value.Type == gjson.Number && strings.ContainsAny(text, ".eE") { // OpenSearch takes the shortest text of the nearest double.
 			text = strconv.FormatFloat(value.Num, 'e', -1, 64)
 		}
-		whole, fractionSign, isInRange := b.field.ParseInteger(text, true)
-		boundary, isValid, isAbove = fields.AppendInteger(nil, whole), isInRange, fractionSign > 0 || fractionSign == 0 && isAbove
+		whole, fractionSign, isNumber := b.field.ParseIntegerBound(text)
+		boundary, isValid, isAbove = fields.AppendInteger(nil, whole), isNumber, fractionSign > 0 || fractionSign == 0 && isAbove
 	default:
 		boundary, isValid = b.field.ParseValue(text, value.Type == gjson.String)
 	}
@@ -133,6 +133,8 @@ func (b *rangeBuilder) getText(value gjson.Result) string {
 		return value.Str
 	case value.Type == gjson.Number && b.field.Type == plan.FieldType_FIELD_TYPE_KEYWORD && strings.ContainsAny(value.Raw, ".eE"):
 		return formatFloat(value.Num, 64)
+	case value.Raw == "-0":
+		return "0"
 	}
 	return value.Raw
 }

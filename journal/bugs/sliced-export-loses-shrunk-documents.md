@@ -6,7 +6,7 @@
 
 **Fix.** A full page gives up the hits with its last `_seq_no`, and the next one starts at that value. A page with only one value is requested again at twice the size.
 
-**Elsewhere.** A negative `_seq_no` was skipped, and now fails the export. A restore in place keeps the index's uuid but not its positions, so the cursor also holds `index.history.uuid`. Neither has a test.
+**Elsewhere.** A negative `_seq_no` was skipped, and now fails the export. A restore in place keeps the index's uuid but not its positions, so the cursor also holds `index.history.uuid`. `TestMigrationRefusesAnIndexThatIsRestoredMeanwhile` covers the latter.
 `compare` [no longer uses this reader](../migration-coverage.md).
 
 **Test.** `TestExportKeepsDocumentsThatShareASeqNo`, and `TestMigrationCopiesEachKindOfIndex` against OpenSearch. Both fail without the fix.

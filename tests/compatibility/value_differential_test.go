@@ -248,13 +248,13 @@ func (c *valueComparison) generateScalar() string {
 // lenientTypes drop some fractions that OpenSearch refuses: beyond the highest short or integer, or too small for a double.
 var lenientTypes = regexp.MustCompile(`short|integer|unsigned_long","coerce`)
 
-// unreliableBounds are null, the highest unsigned_long, below which OpenSearch finds nothing, and the strings that it
-// compares partly as a double and partly as written.
-var unreliableBounds = regexp.MustCompile(`^null$|18446744073709551615|NaN|^".*(\d{10}.*[.eE]|\.\d{10})`)
+// unreliableBounds are null, the two numbers that overflow in OpenSearch's ranges of an unsigned_long, and the strings that
+// it compares partly as a double and partly as written.
+var unreliableBounds = regexp.MustCompile(`^null$|18446744073709551615|-9223372036854775808|NaN|Infinity|^".*(\d{10}.*[.eE]|\.\d{10})`)
 
 // TestDifferentialValues compares the values that documents have in fields of the other types, and searches for those values.
 func TestDifferentialValues(t *testing.T) {
-	const valueCount, searchCount = 500, 12
+	const valueCount, searchCount = 500, 25
 	compareForEachSeed(t, func(c *valueComparison) {
 		definitions := []string{`{"type":"keyword"}`, `{"type":"keyword","ignore_above":4,"null_value":"none"}`, `{"type":"boolean"}`, `{"type":"boolean","null_value":true}`}
 		for _, typeName := range strings.Fields(`"byte" "short" "integer" "long" "unsigned_long" "half_float" "float" "double" "scaled_float","scaling_factor":100`) {
@@ -273,7 +273,7 @@ func TestDifferentialValues(t *testing.T) {
 			field, values := fmt.Sprint("v", i), valuesByField[i]
 			c.compareValues(field, definition, values, isAcceptedByField[i], lenientTypes.MatchString(definition))
 			for count, number := 0, 0; count < searchCount && number < len(values); number++ {
-				if isAcceptedByField[i][number] && !unreliableBounds.MatchString(values[number]) {
+				if !unreliableBounds.MatchString(values[number]) {
 					filter := c.pickText(fmt.Sprintf(`{"term":{%q:%s}}`, field, values[number]), fmt.Sprintf(`{"range":{%q:{%q:%s}}}`, field, c.pickComparison(), values[number]))
 					c.compareSearch(definition, field, filter, fmt.Sprintf(`"a":{"terms":{"field":%q,"size":3,"shard_size":1000}}`, field))
 					count++

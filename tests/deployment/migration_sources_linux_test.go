@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -119,6 +120,38 @@ func TestMigrationCopiesEachKindOfIndex(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A restore in place keeps the uuid, but not the documents that an export has read.
+func TestMigrationRefusesAnIndexThatIsRestoredMeanwhile(t *testing.T) {
+	m := startSmallMigration(t)
+	writeScans(t, m.source, m.index, 100, "0")
+	repository := "/_snapshot/" + m.index
+	m.source.RequireStatus(200, "PUT "+repository, `{"type":"fs","settings":{"location":"`+m.index+`"}}`)
+	defer m.source.RequireStatus(200, "DELETE "+repository, "")
+	m.source.RequireStatus(200, "PUT "+repository+"/first?wait_for_completion=true", `{"indices":"`+m.index+`","include_global_state":false}`)
+	var restore sync.Once
+	m.routeSourceThrough(func(_ http.ResponseWriter, request *http.Request, forward func()) {
+		if strings.HasSuffix(request.URL.Path, "/_search") {
+			restore.Do(func() {
+				m.source.Send("POST /"+m.index+"/_close", "")
+				m.source.Send("POST "+repository+"/first/_restore?wait_for_completion=true", "")
+			})
+		}
+		forward()
+	})
+	assertContains(t, m.runBlock(m.backfillBlock, false), "was recreated or restored meanwhile")
+}
+
+// OpenSearch allows a scroll 1,024 slices, and an export can have more.
+func TestMigrationComparesMoreSlicesThanAScrollHas(t *testing.T) {
+	m := startSmallMigration(t)
+	writeScans(t, m.source, m.index, 10_000, "0")
+	m.source.RequireStatus(200, "POST /"+m.index+"/_refresh", "")
+	expectedCount := m.source.RequireStatus(200, "POST /"+m.index+"/_search?scroll=1s", `{"slice":{"id":1023,"max":1024}}`).GetField("hits.total.value").Int()
+	const command = `syncset compare --index "$INDEX" --opensearch-url "$OPENSEARCH_URL" --slice `
+	assertContains(t, m.runBlock(command+"1023/2000", false), fmt.Sprintf("\n%d documents of OpenSearch", expectedCount))
+	m.runBlock(command+"1024/2000", true)
 }
 
 // Each request of the comparison moves the document to a higher _seq_no.

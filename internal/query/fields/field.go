@@ -199,7 +199,7 @@ func (f Field) appendText(output []byte, text string, isString bool) ([]byte, va
 			number = 1
 		}
 	default:
-		number, _, isValid = f.ParseInteger(text, isString)
+		number, _, isValid = f.parseInteger(text, isString)
 	}
 	if !isValid {
 		return output, statusMalformed

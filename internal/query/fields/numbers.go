@@ -109,10 +109,10 @@ func (f Field) IsUnsigned() bool {
 	return f.Type == plan.FieldType_FIELD_TYPE_UNSIGNED_LONG
 }
 
-// ParseInteger splits a number within the range of an integer field into the argument of AppendInteger for its whole
+// parseInteger splits a number within the range of an integer field into the argument of AppendInteger for its whole
 // part, and the sign of its fraction. As in OpenSearch, only an unsigned_long, and a long in a string, keep the digits
 // that a float64 lacks.
-func (f Field) ParseInteger(text string, isString bool) (whole int64, fractionSign int, isValid bool) {
+func (f Field) parseInteger(text string, isString bool) (whole int64, fractionSign int, isValid bool) {
 	bitSize := f.getIntegerBitSize()
 	if isExact := f.IsUnsigned() || bitSize == 64 && isString; isExact {
 		text, fractionSign = truncateDecimal(text)
@@ -134,6 +134,24 @@ func (f Field) ParseInteger(text string, isString bool) (whole int64, fractionSi
 	}
 	whole, err := strconv.ParseInt(text, 10, bitSize)
 	return whole, fractionSign, err == nil
+}
+
+// ParseIntegerBound is parseInteger for a value in a query, which may be any number. One beyond the 64-bit values
+// is a fraction beyond the lowest or the highest of them.
+func (f Field) ParseIntegerBound(text string) (whole int64, fractionSign int, isNumber bool) {
+	if whole, fractionSign, isNumber = f.parseInteger(text, true); isNumber {
+		return whole, fractionSign, true
+	}
+	number, isNumber := parseJavaFloat(text, 64)
+	if !f.IsUnsigned() {
+		f.Field = &plan.Field{Type: plan.FieldType_FIELD_TYPE_LONG}
+	}
+	if whole, fractionSign, isInRange := f.parseInteger(strconv.FormatFloat(number, 'e', -1, 64), true); isInRange || !isNumber {
+		return whole, fractionSign, isNumber
+	} else if number < 0 {
+		return math.MinInt64, -1, true
+	}
+	return math.MaxInt64, 1, !math.IsNaN(number)
 }
 
 var decimalPattern = regexp.MustCompile(`^([+-]?)(\d*)\.?(\d*)(?:[eE]([+-]?\d{1,9}))?$`)
