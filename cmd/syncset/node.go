@@ -110,7 +110,7 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	if err := validateAdvertisedAddresses(options); err != nil {
 		return err
 	}
-	return serveClients(ctx, options, httpListen, security, node.Start)
+	return serveClients(ctx, options, httpListen, security, func(options node.Options) (*node.Node, error) { return node.StartWhenSpaceAllows(ctx, options) })
 }
 
 // serveClients runs the result of start behind the HTTP server until ctx ends. security must have loaded options.TLS.

@@ -42,13 +42,15 @@ func (p Priority) isLasting() bool {
 type Usage struct {
 	FreeSize, Watermark int64
 	LacksInodes         bool
+	// HasRefusedWrite means that the log or a flush waits for space, whatever FreeSize says.
+	HasRefusedWrite bool
 	// TrimmableSize is the part of the log that is kept only for its retention, or that a flush can release.
 	TrimmableSize int64
 }
 
 // IsFull reports whether the node must refuse writes.
 func (u Usage) IsFull() bool {
-	return u.FreeSize < u.Watermark || u.LacksInodes
+	return u.FreeSize < u.Watermark || u.LacksInodes || u.HasRefusedWrite
 }
 
 // GetSpareSize returns the free bytes that lasting files may take. It can be negative.

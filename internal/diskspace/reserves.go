@@ -45,13 +45,19 @@ type Reserves struct {
 	mutex                  sync.Mutex
 	startupSize, flushSize int64
 	// isReclaimed is set once the startup reserve has had its whole size, or has been lent, since the start.
-	isReclaimed bool
+	isReclaimed  bool
+	hasAllInodes bool
 }
 
 // OpenReserves frees the reserves of an earlier process in directory.
 func OpenReserves(directory string) (*Reserves, error) {
-	err := errors.Join(os.RemoveAll(filepath.Join(directory, StartupReserveName)), os.RemoveAll(filepath.Join(directory, flushReserveName)))
-	return &Reserves{directory: directory}, err
+	var err error
+	for _, name := range []string{StartupReserveName, flushReserveName, probeName} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	r := &Reserves{directory: directory}
+	r.lendInodes()
+	return r, err
 }
 
 // AdjustSizes follows a measurement of the disk.
@@ -63,6 +69,8 @@ func (r *Reserves) AdjustSizes(usage Usage, demand Demand) {
 	r.resizeStartupReserve(r.computeStartupSize(availableSize, usage.FreeSize, demand))
 	if usage.IsFull() {
 		availableSize = 0
+	} else if !demand.IsStarting {
+		r.reserveInodes()
 	}
 	r.resizeFlushReserve(computeFlushSize(r.flushSize, demand.BufferedSize, availableSize))
 }
@@ -72,6 +80,7 @@ func (r *Reserves) LendStartupReserve() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.resizeStartupReserve(0)
+	r.lendInodes()
 	r.isReclaimed = true
 }
 

@@ -20,9 +20,11 @@ func (e *Engine) GetFlushStallDuration() time.Duration {
 
 // HasUnflushedExpiry reports whether a flush must precede the deletion of expired tables.
 func (e *Engine) HasUnflushedExpiry() bool {
-	return slices.ContainsFunc(e.listCopies(), func(c *shardCopy) bool {
-		c.mutex.RLock()
-		defer c.mutex.RUnlock()
-		return !c.state.IsDamaged && c.state.ExpiryHorizon > c.durableState.ExpiryHorizon
-	})
+	return slices.ContainsFunc(e.listCopies(), (*shardCopy).hasUnflushedExpiry)
+}
+
+func (c *shardCopy) hasUnflushedExpiry() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return !c.state.IsDamaged && c.state.ExpiryHorizon > c.durableState.ExpiryHorizon
 }

@@ -44,6 +44,10 @@ func (s *storage) monitorDiskSpace() {
 	startTime := time.Now()
 	var adjustmentTime time.Time
 	for interval := time.Duration(0); s.tasks.sleepUnlessClosed(interval); {
+		s.hasRefusedWrite.Store(s.log.LacksSpace() || s.engine.IsFlushBlocked())
+		if measured, err := s.readFileSystemUsage(); err == nil {
+			s.quota.UpdateLimit(measured)
+		}
 		usage := s.measureDiskUsage()
 		if time.Since(adjustmentTime) >= diskSpaceInterval {
 			adjustmentTime = time.Now()
@@ -53,7 +57,7 @@ func (s *storage) monitorDiskSpace() {
 			})
 		}
 		// The log cannot be trimmed before a flush, which needs space of its own.
-		if s.engine.GetBufferedSize() > usage.FreeSize/maxBufferedSizeDivisor {
+		if s.engine.EstimateFlushSize() > usage.FreeSize/maxBufferedSizeDivisor {
 			s.engine.RequestFlush()
 		}
 		if interval = diskSpaceInterval; !usage.IsFull() && usage.FreeSize < lowSpaceWatermarkCount*usage.Watermark {
@@ -62,27 +66,37 @@ func (s *storage) monitorDiskSpace() {
 	}
 }
 
+// lacksFlushSpace keeps the writes between two measurements from taking the space of their own flush. They need it twice, in the log too.
+func (s *storage) lacksFlushSpace() bool {
+	return uint64(s.engine.GetBufferedSize()) > s.health.diskFreeBytes.Load()/2
+}
+
 // lacksInodes is false on a file system that reports no limit.
 func lacksInodes(path string) bool {
 	var usage syscall.Statfs_t
 	return syscall.Statfs(path, &usage) == nil && usage.Ffree < min(maxInodeWatermark, usage.Files/reservedSpaceDivisor)
 }
 
+func (s *storage) readFileSystemUsage() (diskspace.Usage, error) {
+	measured, err := vfs.Default.GetDiskUsage(s.options.DataDirectory)
+	return diskspace.Usage{
+		FreeSize: int64(measured.AvailBytes), Watermark: min(s.options.DiskReserve, int64(measured.TotalBytes/reservedSpaceDivisor)),
+		LacksInodes: lacksInodes(s.options.DataDirectory), HasRefusedWrite: s.hasRefusedWrite.Load(),
+	}, err
+}
+
 // measureDiskUsage also updates the node's health, and limits the log to the spare space.
 func (s *storage) measureDiskUsage() diskspace.Usage {
-	measured, err := vfs.Default.GetDiskUsage(s.options.DataDirectory)
+	usage, err := s.readFileSystemUsage()
 	if err != nil {
 		s.options.Logger.Warn("cannot read free disk space", "error", err)
 		return diskspace.Usage{FreeSize: int64(s.health.diskFreeBytes.Load())}
 	}
-	usage := diskspace.Usage{
-		FreeSize: int64(measured.AvailBytes), Watermark: min(s.options.DiskReserve, int64(measured.TotalBytes/reservedSpaceDivisor)),
-		LacksInodes: lacksInodes(s.options.DataDirectory),
-	}
-	s.health.diskFreeBytes.Store(measured.AvailBytes)
+	usage = s.quota.LimitUsage(usage)
+	s.health.diskFreeBytes.Store(uint64(usage.FreeSize))
 	if s.health.isDiskFull.Swap(usage.IsFull()) != usage.IsFull() {
 		s.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", usage.IsFull(),
-			"free_bytes", usage.FreeSize, "watermark_bytes", usage.Watermark, "lacks_inodes", usage.LacksInodes)
+			"free_bytes", usage.FreeSize, "watermark_bytes", usage.Watermark, "lacks_inodes", usage.LacksInodes, "has_refused_write", usage.HasRefusedWrite)
 	}
 	if log := s.openedLog.Load(); log != nil {
 		usage.TrimmableSize = log.LimitGrowth(usage.GetSpareSize())

@@ -64,3 +64,17 @@ func TestDiskReportHasTheDeletionDelay(t *testing.T) {
 		t.Errorf("DeletionDelaySeconds=%d, expected 17 for eight failure timeouts of 2.1 s", delaySeconds)
 	}
 }
+
+func TestWritesAreRefusedBeforeTheBuffersOutgrowTheMeasuredSpace(t *testing.T) {
+	opened, _, err := engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "/engine"})
+	requireNoError(t, err)
+	defer opened.Close()
+	opened.CreateCopy(1, 1)
+	opened.Apply(1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: 1}, Operation: protocol.OperationCreate, Key: protocol.NewKey("", "1"), Source: make([]byte, 1<<20)}})
+	s := &storage{engine: opened}
+	for freeSize, isExpected := range map[uint64]bool{3 << 19: true, 8 << 20: false} {
+		if s.health.diskFreeBytes.Store(freeSize); s.lacksFlushSpace() != isExpected {
+			t.Errorf("freeSize=%d: lacksFlushSpace=%t with 1 MiB buffered, expected %t", freeSize, !isExpected, isExpected)
+		}
+	}
+}

@@ -3,16 +3,41 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"syncset/internal/backup"
 	"syncset/internal/controller/client"
+	"syncset/internal/datadir"
 	"syncset/internal/service"
+	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
-// Start recovers the data directory and begins to register with the control plane. After an error
-// the process must exit.
+// startRetryInterval separates the starts that lack disk space.
+const startRetryInterval = time.Second
+
+// StartWhenSpaceAllows repeats Start while it lacks disk space, until ctx ends. A service manager would stop restarting the process.
+func StartWhenSpaceAllows(ctx context.Context, options Options) (*Node, error) {
+	warning := rate.Sometimes{Interval: 10 * startRetryInterval}
+	for {
+		n, err := Start(options)
+		if !datadir.IsDiskFull(err) {
+			return n, err
+		}
+		warning.Do(func() { slog.Warn("the start waits for disk space", "error", err) })
+		if !timeutil.SleepFor(ctx, startRetryInterval) {
+			return nil, err
+		}
+	}
+}
+
+// Start recovers the data directory and begins to register with the control plane. After an error for which
+// datadir.IsDiskFull holds, it may be called again. After any other the process must exit.
 func Start(options Options) (*Node, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -33,7 +58,8 @@ func Start(options Options) (*Node, error) {
 	env := newEnvironment(context.Background(), &options)
 	s, recovered, err := openStorage(env, directory, endpoint)
 	if err != nil {
-		return nil, err
+		env.tasks.cancel()
+		return nil, errors.Join(err, endpoint.Close(), directory.close())
 	}
 	loadFinalCheckpoints(&options, recovered)
 	n, err := newNode(env, directory.identity.NodeID, endpoint, s)

@@ -3,12 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -112,7 +110,7 @@ func (s *storage) recordLogRange() error {
 	}
 	err := s.log.RecordSegmentRange()
 	s.isLogRangeRecorded.Store(err == nil)
-	if errors.Is(err, syscall.ENOSPC) {
+	if datadir.IsDiskFull(err) {
 		return nil
 	}
 	return err
@@ -189,7 +187,7 @@ func (s *storage) saveStatesPeriodically() {
 
 // saveLatestState leaves an error to the next attempt, which rewrites the whole record.
 func (s *storage) saveLatestState() {
-	if err := s.savedStates.saveState(s.acceptedState.Load); err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err := s.savedStates.saveState(s.acceptedState.Load); err != nil && !datadir.IsDiskFull(err) {
 		s.options.Logger.Warn("the saved cluster state is out of date", "error", err)
 	}
 }

@@ -49,6 +49,9 @@ type storage struct {
 	loopLoad  loopLoad
 	space     diskspace.Allocator
 	reserves  *diskspace.Reserves
+	quota     diskspace.QuotaProbe
+	// hasRefusedWrite is the latest diskspace.Usage.HasRefusedWrite.
+	hasRefusedWrite atomic.Bool
 	// openedLog is log for the engine's goroutines, which can flush and merge before the log is open.
 	openedLog atomic.Pointer[wal.Log]
 
@@ -89,7 +92,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	options.applyDiskDefaults(usage.TotalBytes)
 	options.Logger.Info("resource limits", "memory_budget", options.MemoryBudget, "scrub_rate", options.ScrubRate, "log_retention_size", options.LogRetentionSize)
 	s = &storage{environment: env, directory: directory, endpoint: endpoint, reserves: reserves, loopLoad: newLoopLoad()}
-	s.space.MeasureUsage = s.measureDiskUsage
+	s.space.MeasureUsage, s.quota.Directory = s.measureDiskUsage, directory.path
 	s.savedStates, err = openStateStore(directory.path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the saved cluster state: %w", err)
@@ -176,7 +179,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		PrepareReport: s.saveAppendedCopies,
 	}, flushed)
 	if err != nil {
-		return nil, fmt.Errorf("open log: %w", err)
+		return nil, errors.Join(fmt.Errorf("open log: %w", err), s.engine.Close())
 	}
 	s.log = log
 	s.openedLog.Store(log)

@@ -24,7 +24,7 @@ type pendingSync struct {
 func (s *storage) beginIteration(now time.Time, inputs *dataplane.Inputs) {
 	s.iterationTime = now
 	s.health.iterationStart.Store(getUptime(now))
-	inputs.IsStorageBusy = s.engine.GetPressure() != engine.PressureNone || s.health.isDiskFull.Load() || s.isLogBacklogged()
+	inputs.IsStorageBusy = s.engine.GetPressure() != engine.PressureNone || s.health.isDiskFull.Load() || s.isLogBacklogged() || s.lacksFlushSpace()
 	if inputs.SyncedBatch != 0 {
 		s.observeSync(inputs.SyncedBatch)
 	}

@@ -22,11 +22,17 @@ type logBounds struct {
 	hasLazyMarker bool
 }
 
+// getMarkedSize returns the size of the segment's prefix that the sync marker proves durable.
+func (b *logBounds) getMarkedSize(generation uint64) int {
+	if generation != b.generation {
+		return 0
+	}
+	return int(b.syncedSize)
+}
+
 // getSyncedSize returns the size of the newest segment's prefix in which a defect is no torn write.
 func (b *logBounds) getSyncedSize(generation uint64, previous fingerprints, data []byte, records []scannedRecord) (size int) {
-	if generation == b.generation {
-		size = int(b.syncedSize)
-	}
+	size = b.getMarkedSize(generation)
 	if b.hasLazyMarker {
 		// A segment after the range has no reported batch, and its filler is complete only if it has a record.
 		if generation>>32 <= b.last || b.isMarkerLost && len(records) > 0 {

@@ -52,7 +52,7 @@ func (d directory) syncDirectory() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(newSyncError(file.Sync()), file.Close())
 }
 
 // listGenerations returns the generations of the files with this suffix, in ascending order.
@@ -97,10 +97,10 @@ func (d directory) replaceFile(generation uint64, suffix string, data []byte) er
 
 func (d directory) replacePath(temporaryPath, path string, data []byte) error {
 	if err := d.writeFile(temporaryPath, data); err != nil {
-		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
+		return errors.Join(err, d.removePath(temporaryPath))
 	}
 	if err := d.fileSystem.Rename(temporaryPath, path); err != nil {
-		return err
+		return errors.Join(err, d.removePath(temporaryPath))
 	}
 	return d.syncDirectory()
 }

@@ -35,7 +35,7 @@ func (l *Log) EraseHistory(ctx context.Context) error {
 		}
 		isDone := len(l.segments) > 0 && cmp.Or(l.trimmingSequenceNumber, l.segments[0].getSequenceNumber()) > lastSequenceNumber
 		err := l.failure
-		if l.isDiskFull {
+		if l.lacksSpace() {
 			err = errErasureWithoutSpace
 		}
 		l.mutex.Unlock()

@@ -54,17 +54,25 @@ func openFixture(t testing.TB, options Options, flushed flushedSeqNos) *fixture 
 // openFixtureWithoutRange opens the log like a node at cluster version 2.
 func openFixtureWithoutRange(t testing.TB, options Options, flushed flushedSeqNos) *fixture {
 	t.Helper()
+	f, err := tryOpenFixture(t, options, flushed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func tryOpenFixture(t testing.TB, options Options, flushed flushedSeqNos) (*fixture, error) {
 	f := &fixture{t: t, synced: make(chan uint64, 16), failures: make(chan error, 16)}
 	options.OnSynced = func(batch uint64) { f.synced <- batch }
 	options.OnFailure = func(err error) { f.failures <- err }
 	options.RequestFlush = func() { f.flushRequestCount.Add(1) }
 	var err error
 	if f.Log, f.recovered, err = Open(options, flushed); err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
 	f.closeLog = sync.OnceValue(f.Close)
 	t.Cleanup(func() { _ = f.closeLog() })
-	return f
+	return f, nil
 }
 
 // newEntries returns entries whose contents depend on the copy and on their position.

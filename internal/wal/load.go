@@ -112,9 +112,11 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 		previous, err = d.readFingerprints(generation, previousSuffix)
 	}
 	if err == nil && isNewest {
-		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, previous, data, records), loaded.saveTornEntries)
+		var closedSize int
+		syncedSize := bounds.getSyncedSize(generation, previous, data, records)
+		records, closedSize, err = d.closeNewestSegment(generation, data, records, syncedSize, bounds.getMarkedSize(generation), loaded.saveTornEntries)
 		bounds.generation, bounds.syncedSize = generation, uint64(records[len(records)-1].offset)
-		fileSize = int64(getEndOffset(records))
+		fileSize = int64(closedSize)
 		current.fileSize = fileSize
 	}
 	var oldBytesOffset int

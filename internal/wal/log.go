@@ -155,7 +155,9 @@ type Log struct {
 	isSpareNeeded bool
 	// isSpareUrgent means that the active segment is missing or half full.
 	isSpareUrgent bool
-	isDiskFull    bool
+	// lacksSpareSpace means that the creation of a spare has lacked space. spaceWaiterCount counts the waits of repeatUntilSpace.
+	lacksSpareSpace  bool
+	spaceWaiterCount int
 	// maxSize is the total size of segments that the disk has room for.
 	maxSize int64
 	// isAwaitingSync makes the writer wake the maintenance goroutine after the next batch.

@@ -223,7 +223,7 @@ func TestFullDiskDelaysSyncUntilSpaceIsFree(t *testing.T) {
 	isDiskFull := func() bool {
 		log.mutex.Lock()
 		defer log.mutex.Unlock()
-		return log.isDiskFull
+		return log.lacksSpace()
 	}
 	waitUntil(t, "the log finds the disk full", isDiskFull)
 	if len(log.synced) != 0 || log.GetPendingSyncDuration() == 0 {

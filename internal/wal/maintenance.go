@@ -87,7 +87,7 @@ func (l *Log) createSpareIfNeeded(pause func() bool) error {
 	} else if isNoSpaceError(err) {
 		l.retention.nextSegmentSize = min(initialSegmentSize, l.options.SegmentSize)
 		l.mutex.Lock()
-		l.isDiskFull = true
+		l.lacksSpareSpace = true
 		l.spareChanged.Broadcast()
 		l.mutex.Unlock()
 	}
@@ -99,7 +99,7 @@ func (l *Log) canPauseZeroing() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isErasing := l.isErasureRequested || l.trimmingSequenceNumber != 0 && l.trimmingSequenceNumber <= l.erasedSequenceNumber
-	return !l.isSpareUrgent && !l.isClosing && !l.isDiskFull && !isErasing && l.getTotalSize() <= l.maxSize
+	return !l.isSpareUrgent && !l.isClosing && !l.lacksSpace() && !isErasing && l.getTotalSize() <= l.maxSize
 }
 
 func (l *Log) getNextGeneration() uint64 {
@@ -110,7 +110,7 @@ func (l *Log) publishSpare(spare *segmentWriter) {
 	l.retention.lastSequenceNumber = spare.segment.getSequenceNumber()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.spare, l.isSpareNeeded, l.isDiskFull = spare, false, false
+	l.spare, l.isSpareNeeded, l.lacksSpareSpace = spare, false, false
 	l.spareChanged.Broadcast()
 }
 

@@ -38,7 +38,6 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 	}
 	log := &Log{
 		options:           options,
-		directory:         directory{options.FS, options.Directory},
 		writerWakeup:      make(chan struct{}, 1),
 		maintenanceWakeup: make(chan struct{}, 1),
 		writerDone:        make(chan struct{}),
@@ -54,7 +53,8 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		appendedRecordCount: 1,
 		syncedRecordCount:   1,
 	}
-	log.spareChanged.L, log.rangeFile.directory, log.rangeFile.marker.directory = &log.mutex, log.directory, log.directory
+	log.directory = directory{retryingFS{FS: options.FS, log: log}, options.Directory}
+	log.spareChanged.L, log.rangeFile.directory, log.rangeFile.marker.directory = &log.mutex, log.directory, log.getRetryingDirectory()
 	log.rangeFile.marker.wrapFile = log.wrapWithRetries
 	for readerID, target := range options.InitialPins {
 		log.Pin(readerID, target.Copy, target.SeqNo, math.MaxInt64)

@@ -122,27 +122,32 @@ func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool, pause f
 	if !isRecycled {
 		return l.directory.removeSegment(oldest.generation)
 	}
-	spare, err := l.directory.recycleSegment(oldest, l.getNextGeneration(), !isErased && l.lazyMarker.isEnabled.Load())
-	if errors.Is(err, fs.ErrNotExist) { // No copy needs the lost file, but it may have been the last.
+	l.mutex.Lock()
+	isLastFile := len(l.segments) == 0
+	l.mutex.Unlock()
+	source, generation := l.directory, l.getNextGeneration()
+	if isLastFile {
+		source = l.getRetryingDirectory()
+	}
+	spare, err := source.recycleSegment(oldest, generation, !isErased && l.lazyMarker.isEnabled.Load())
+	// No copy needs a lost file, but it may have been the last. Without the space for a reuse, the removal frees some.
+	if errors.Is(err, fs.ErrNotExist) || isNoSpaceError(err) {
 		l.mutex.Lock()
 		l.isSpareNeeded = true
 		l.mutex.Unlock()
-		return l.directory.removeSegment(oldest.generation)
+		return errors.Join(l.directory.removeSegment(oldest.generation), l.directory.removeSegment(generation))
 	} else if err != nil {
 		return err
 	} else if spare.capacity > 0 {
 		l.publishSpare(spare)
 		return nil
 	}
-	return l.refillSpare(spare, int(oldest.fileSize), pause)
+	return l.refillSpare(spare, int(oldest.fileSize), isLastFile, pause)
 }
 
 // refillSpare overwrites a recycled segment with filler, and publishes it. Without space for that, which a copy-on-write
 // file system needs, it removes the file to free some. It keeps the log's last file, and waits.
-func (l *Log) refillSpare(spare *segmentWriter, capacity int, pause func() bool) error {
-	l.mutex.Lock()
-	isLastFile := len(l.segments) == 0
-	l.mutex.Unlock()
+func (l *Log) refillSpare(spare *segmentWriter, capacity int, isLastFile bool, pause func() bool) error {
 	file := spare.file
 	if isLastFile {
 		spare.file = l.wrapWithRetries(file)
@@ -163,10 +168,10 @@ func (l *Log) getExpiryDelay() time.Duration {
 		return l.options.RetentionAge
 	}
 	oldest, totalSize := l.segments[0], l.getTotalSize()
-	if l.isErased(oldest) && len(l.segments) == 1 && !l.isDiskFull {
+	if l.isErased(oldest) && len(l.segments) == 1 && !l.lacksSpace() {
 		return pinCheckInterval // The last segment would be recycled.
 	}
-	if l.isDiskFull || totalSize > l.maxSize || !l.hasLiveCopy(oldest) {
+	if l.lacksSpace() || totalSize > l.maxSize || !l.hasLiveCopy(oldest) {
 		return 0
 	}
 	maps.DeleteFunc(l.pins, func(_ uint64, current pin) bool { return time.Since(current.startTime) >= current.duration })

@@ -82,7 +82,9 @@ func hasEndRecord(records []scannedRecord) bool {
 // closeNewestSegment replaces a segment by a copy that ends with an end record instead of a torn tail, and
 // returns its records. It writes a new file for two reasons: the last block of the old one can hold
 // acknowledged writes, and after a failed fsync the page cache can hold pages that the disk lacks.
-func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord, syncedSize int, saveTorn func([]TornEntries) error) ([]scannedRecord, error) {
+// Without the space for that, it closes the segment in place. It also returns the file's size.
+func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord, syncedSize, markedSize int, saveTorn func([]TornEntries) error) ([]scannedRecord, int, error) {
+	fileSize := len(data)
 	// A segment's size is synced before its first batch, and includes the end record. No power loss shortens it.
 	if minSize := getEndOffset(scanned) + endRecordSize; len(scanned) > 0 && !hasEndRecord(scanned) && len(data) < minSize {
 		syncedSize = max(syncedSize, minSize)
@@ -93,10 +95,37 @@ func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []
 	}
 	end := &records[len(records)-1]
 	if err := saveTornEntries(data, scanned, end.offset, saveTorn); err != nil {
-		return records, err
+		return records, 0, err
 	}
 	data = append(data, make([]byte, max(end.offset-len(data), 0))...) // The file may have been truncated.
 	data = appendRecord(data[:end.offset], end.recordHeader, nil)
 	sealRecord(data[end.offset:], &end.recordHeader, generation, end.offset, end.offset)
-	return records, d.replaceFile(generation, segmentSuffix, data)
+	if err := d.replaceFile(generation, segmentSuffix, data); !isNoSpaceError(err) {
+		return records, len(data), err
+	}
+	durableSize := markedSize
+	if len(scanned) > 0 {
+		durableSize = max(durableSize, scanned[len(scanned)-1].syncedSize)
+	}
+	return records, max(fileSize, len(data)), d.closeInPlace(generation, data, min(durableSize, end.offset), end.offset)
+}
+
+// closeInPlace gives a segment the content data, which ends with an end record at endOffset, and needs no new block or inode.
+// It first repeats the write of the records after durableSize, because the end record declares them durable.
+// The bytes after that record remain until overwriteOldBytes.
+func (d directory) closeInPlace(generation uint64, data []byte, durableSize, endOffset int) error {
+	file, err := d.fileSystem.OpenReadWrite(d.getPath(generation, segmentSuffix), writeCategory)
+	if err != nil {
+		return err
+	}
+	writeRange := func(startOffset, endOffset int) error {
+		if _, err := file.WriteAt(data[startOffset:endOffset], int64(startOffset)); err != nil {
+			return err
+		}
+		return newSyncError(file.SyncData())
+	}
+	if err = writeRange(durableSize, endOffset); err == nil {
+		err = writeRange(endOffset, len(data))
+	}
+	return errors.Join(err, file.Close())
 }

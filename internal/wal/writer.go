@@ -183,7 +183,7 @@ func (l *Log) takeSpare() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.spare == nil {
-		if l.failure != nil || (l.isClosing && l.isDiskFull) {
+		if l.failure != nil || (l.isClosing && l.lacksSpace()) {
 			return cmp.Or(l.failure, errClosedWithoutSpace)
 		}
 		if l.isSpareUrgent = true; !l.isSpareNeeded {

@@ -9,6 +9,6 @@ Another program took every free byte, also those of the flush reserve, while 22 
 With either build, a shorter retention did not free that disk within 30 s.
 
 **Fix.** In [the allocator](../disk-space.md), a flush has a claim to the free space only until it has failed for lack of space. The reserve then takes it back, or half of it while an expiry is unflushed.
-Over ten starts it fell from 4,096 to 3,952 KiB, since each start adds a log segment that only a flush can release. A shorter retention still cannot free a disk that has no space for that flush.
+Over ten starts it fell from 4,096 to 3,952 KiB, since each start adds a log segment that only a flush can release. A shorter retention could not free a disk that had no space for that flush, until [flushes omitted expired documents](postings-flush-never-fits.md).
 
 **Test.** `TestStartsWithBuffersThatDoNotFitKeepTheReserve`, which needs root, and `TestStartupReserveYieldsOnlyToAFlushThatCanSucceed`. The first failed without the fix.

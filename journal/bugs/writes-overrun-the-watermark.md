@@ -12,4 +12,4 @@ Second, that the node kept its flush reserve from the blocked flush. The trace s
 **Fix.** With less than four watermarks free, and until it refuses writes, the node measures its disk and requests flushes every 25 ms. The reserve files are still adjusted every 250 ms, because a deletion needs that time to use a lent reserve.
 The test then passed 70 of 70 runs, 14 at a time.
 
-**Limit.** Writes of more than half a watermark in 25 ms can still overrun it.
+Writes of more than half a watermark in 25 ms could still overrun it, until [the event loop compared the buffers with the free space](../full-disk.md).

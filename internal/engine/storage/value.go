@@ -70,3 +70,8 @@ func PeekValue(value []byte) (seqNo uint64, isLive bool) {
 	flags := input.ReadUvarint()
 	return input.ReadPosition().SeqNo, flags&flagLive != 0
 }
+
+// encodeExpiredValue returns the value of an expired document. It stays only to hide an earlier record, for which it needs no source.
+func encodeExpiredValue(seqNo uint64) []byte {
+	return AppendValueHeader(nil, &protocol.Entry{Position: protocol.Position{SeqNo: seqNo}, Operation: protocol.OperationCreate})
+}

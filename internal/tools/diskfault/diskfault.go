@@ -11,6 +11,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -57,12 +58,15 @@ const (
 	Hang
 	// Slow delays every operation by Fault.Delay.
 	Slow
+	// Refusal fails with Fault.Errno each write, creation, removal and renaming, while the free space looks unchanged.
+	Refusal
 )
 
 // Fault describes one fault.
 type Fault struct {
 	Effect Effect
 	Delay  time.Duration
+	Errno  syscall.Errno
 	// IsAffected, if set, selects the operations that get the effect.
 	IsAffected func(Operation) bool
 	// IsTrigger, if set, postpones the fault until the first operation that it accepts, which is included.
@@ -144,7 +148,7 @@ func (i *Injector) hasInjections() bool {
 }
 
 // findInjection returns the first injection that affects operation, or nil.
-func (i *Injector) findInjection(operation Operation, extendsFile bool) *Injection {
+func (i *Injector) findInjection(operation Operation, extendsFile, createsFile bool) *Injection {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, injection := range i.injections {
@@ -158,6 +162,7 @@ func (i *Injector) findInjection(operation Operation, extendsFile bool) *Injecti
 			Full:       operation.Action == ActionGetFreeSpace || extendsFile,
 			Hang:       true,
 			Slow:       true,
+			Refusal:    operation.Action == ActionWrite || operation.Action == ActionRemove || createsFile,
 		}[injection.Effect]
 		if injection.isStarted && hasEffect && (injection.IsAffected == nil || injection.IsAffected(operation)) {
 			injection.affectedCount++

@@ -99,15 +99,17 @@ func (i *Injector) superviseProcess(listener int) {
 				sendAnswer()
 			})
 		default:
-			answer.flags, answer.negatedErrno = 0, -int32(i.failCall(call, injection.Effect))
+			answer.flags, answer.negatedErrno = 0, -int32(i.failCall(call, &injection.Fault))
 			sendAnswer()
 		}
 	}
 }
 
 // failCall returns the call's errno, which is zero after it has written a result.
-func (i *Injector) failCall(call *notification, effect Effect) unix.Errno {
-	if effect != Full {
+func (i *Injector) failCall(call *notification, fault *Fault) unix.Errno {
+	if fault.Effect == Refusal {
+		return fault.Errno
+	} else if fault.Effect != Full {
 		return unix.EIO
 	} else if call.number != unix.SYS_STATFS {
 		return unix.ENOSPC
@@ -157,7 +159,7 @@ func (i *Injector) matchCall(call *notification) *Injection {
 		information, err := os.Stat(descriptorPath)
 		extendsFile = err == nil && int64(call.arguments[2]+call.arguments[3]) > information.Size()
 	}
-	return i.findInjection(Operation{Action: action, Path: relativePath}, extendsFile)
+	return i.findInjection(Operation{Action: action, Path: relativePath}, extendsFile, action == ActionOpen && call.arguments[2]&unix.O_CREAT != 0)
 }
 
 // readPath returns "" if the process has exited. A read that reaches an unmapped page ends there.
