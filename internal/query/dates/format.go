@@ -91,7 +91,11 @@ func (f *Format) parseInZone(text string, zone *time.Location, roundsUp bool) (d
 
 // FormatDate prints date in zone.
 func (f *Format) FormatDate(date int64, zone *time.Location) string {
-	return f.printer.formatDate(time.UnixMilli(date).In(zone))
+	instant := time.UnixMilli(date).In(zone)
+	if zone != time.UTC { // Each part of the date would otherwise evaluate the zone's rules again.
+		instant = instant.In(time.FixedZone(zone.String(), int(getOffset(instant)/time.Second)))
+	}
+	return f.printer.formatDate(instant)
 }
 
 // convertWallTime returns the date of wallTime in zone.
