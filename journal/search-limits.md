@@ -1,0 +1,55 @@
+# Memory and time of searches
+
+Model-run tests found six searches that crashed nodes, exceeded the memory budget or blocked other searches for minutes. They had two causes:
+a search paid for memory after it had used it, or paid a constant for work that depended on the request; and no node knew when its sender stopped waiting.
+
+## Time
+
+| Option | Verdict |
+|---|---|
+| Charge work more exactly | Kept for the known cases, because it gives a 400 with a remedy. It cannot be the bound: each of the bugs was a wrong estimate |
+| A message that cancels a read | It is lost exactly when the sender fails, and needs a new message |
+| A deadline on the wall clock | It depends on synchronized clocks |
+| The remaining time, written by the HTTP handler | My first design. A read can wait for three quarters of its timeout in the sender's queue, and a retry repeats the same bytes |
+| The remaining time, written for each attempt | Chosen |
+
+The forwarder sets `Read.TimeoutMs`. With a query it travels as the first field of the plan, which release 0.5.0 skips, so it applies before `finalize-upgrade`.
+A scan of a whole shard needs a flag of cluster version 6. On the node a timer sets an atomic flag. The extractor reads it wherever it charges work, so it also ends one huge document,
+and `query` still reads no clock. An expired read's result is discarded, whatever it is.
+
+Gets and searches of one routing value without fields carry no timeout. They are the main job, would pay an allocation and a timer, and their cost does not depend on the request. Exports and the feed read bounded pages.
+
+## Memory
+
+On the receiver, `query.Budget` is one function that reserves bytes and fails after the deadline. `Merger` keeps its highest reservation until it has finished, so that it is not refused after half of its work.
+A histogram's empty buckets are counted from its bounds, so a refusal costs nothing: 45 MB of allocations before, under 8 MB for the whole request after.
+On the primary nothing is reserved. Its few workers each have constant bounds, now that no allocation is a product of two parts of the request.
+
+**Mappings.** The tree of a 0.9 MB mapping takes up to 52 MiB, so no cache can hold it within a small budget, and a cache that is bounded in bytes would build it for each search.
+`mapping.View` parses only the path of each field instead. Compiling a query of two fields takes, on a busy 32-core machine (medians of three runs):
+
+| Mapped fields | With a tree | With a view |
+|---|---|---|
+| 20 | 18 µs | 32 µs |
+| 1,000 | 21 µs | 260 µs |
+| 25,000 | 95 µs | 6 ms |
+
+Both columns include the search for `copy_to`, which the former cache did not repeat. If large mappings matter, cache the resolved fields of each index in a `settingsCache`.
+
+## The fuzzer
+
+`tests/searchfuzz` combines valid parts whose sizes are at the limits, because random bytes end in the parser. It runs two nodes with a budget of 256 MiB, and sends each request alone with `timeout=300ms`, and then 48 times at once with 1 s.
+It checks the peak resident memory, and the CPU time after the timeout. For a burst that period starts with the last response, because a busy node starts some requests late. The controller is not checked.
+
+| Run | Result |
+|---|---|
+| Before the fixes, 80 requests | Nine failures: up to 443 MiB, and 3.2 s after a timeout. Three are among the 30 requests that CI sends |
+| 5 minutes after the first fixes, 284 requests | Four failures, all [mapping updates](bugs/mapping-updates-exceed-budget.md), which I had expected to be covered by the reservation for their bodies |
+
+I also expected a panic in a streamed response to end the process, and wrote a `recover` for it. Its test passed without that, because fasthttp has one.
+
+## What remains
+
+- A step is not interrupted: one parse of deeply nested mappings takes about half a second.
+- Under a flood of the largest histograms with a short timeout, nearly all are refused: 247 of 250 got a 429, and the other three ran out of time on the busy machine. The node peaked at 94 MiB.
+- The creation of an index or a template reserves only an estimate for its body, as before.
