@@ -52,4 +52,5 @@ I also expected a panic in a streamed response to end the process, and wrote a `
 
 - A step is not interrupted: one parse of deeply nested mappings takes about half a second.
 - Under a flood of the largest histograms with a short timeout, nearly all are refused: 247 of 250 got a 429, and the other three ran out of time on the busy machine. The node peaked at 94 MiB.
-- The creation of an index or a template reserves only an estimate for its body, as before.
+- The fuzzer creates no indices concurrently, and its documents have at most 100,000 values. Separate probes with the same budget peaked at 142 MiB for 16 creations with 0.9 MB of dotted names,
+  and at 211 MiB for four `terms` aggregations of 3.2 million values.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"syncset/internal/core/protocol"
@@ -94,4 +95,30 @@ func TestLargeMappingsKeepTheirDottedNames(t *testing.T) {
 	client.RequireStatus(200, "PUT /scans", `{"mappings":{"properties":`+properties+"}}")
 	client.RequireStatus(200, "PUT /scans/_mapping", `{"properties":{"0.b":{"type":"long"}}}`)
 	client.RequireStatus(200, "POST /scans/_search?sort=0.b,3999"+strings.Repeat(".a", 20), `{"query":{"term":{"_routing":"P"}}}`)
+}
+
+func TestMergeIntoLargeMappingsNeedsFreeMemory(t *testing.T) {
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: 32 << 20})
+	mappings := `{"mappings":{"properties":` + strings.ReplaceAll(buildWideObject(1000, `{"type":"long"}`), `":{`, strings.Repeat(".a", 50)+`":{`) + "}}"
+	client.RequireStatus(200, "PUT /_index_template/scans", `{"index_patterns":["scans*"],"template":`+mappings+"}")
+	client.RequireStatus(200, "PUT /scans", "")
+	const update = `{"properties":{"b":{"type":"long"}}}`
+	reserved, released := make(chan struct{}), make(chan struct{})
+	backend.SetFaults(apitest.Faults{InterceptExecute: func(requests []protocol.Request) error {
+		backend.SetFaults(apitest.Faults{})
+		requests[0].ReserveResult(20 << 20)
+		close(reserved)
+		<-released
+		return backend.Execute(requests, 0)
+	}})
+	var background sync.WaitGroup
+	background.Go(func() { client.Send("GET /scans/_doc/missing", "") })
+	<-reserved
+	creation, change := client.Send("PUT /scans-2", `{"mappings":`+update+"}"), client.Send("PUT /scans/_mapping", update)
+	close(released)
+	background.Wait()
+	if creation.Status != 429 || change.Status != 429 {
+		t.Errorf("a creation has the status %d and an update %d, expected 429 for both", creation.Status, change.Status)
+	}
 }

@@ -56,7 +56,11 @@ func (h *handlers) createIndex(call *rest.Call, name string, definition catalog.
 		return false, err
 	}
 	var request *protocol.AdminRequest
+	reservation := catalog.MergeReservation{Call: call}
 	err = h.catalog.RepeatAfterConflicts(call, func(state *cluster.State) (_ *protocol.AdminRequest, err error) {
+		if err := reservation.ReserveCreation(state, name, definition); err != nil {
+			return nil, err
+		}
 		if state.Indices[name] == nil { // Otherwise BuildCreation refuses.
 			if err := catalog.AuthorizeAliases(call, state, &protocol.Index{Name: name, Aliases: definition.Aliases}); err != nil {
 				return nil, err

@@ -15,15 +15,8 @@ import (
 
 // handlePutMapping merges the body into each index's mappings. As in OpenSearch, _meta is replaced whole.
 func (h *handlers) handlePutMapping(call *rest.Call) error {
-	// The call keeps the memory for its largest index, so that a refusal precedes every change.
-	reservedSize := 0
-	reserveUpdate := func(stored []byte) error {
-		addedSize := max(0, mapping.EstimateUpdateSize(call.Body)+mapping.EstimateUpdateSize(stored)-reservedSize)
-		reservedSize += addedSize
-		call.AllowOverdraft(reservedSize)
-		return call.ReserveMemory(addedSize)
-	}
-	if err := reserveUpdate(nil); err != nil {
+	reservation := catalog.MergeReservation{Call: call}
+	if err := reservation.ReserveMerge(nil); err != nil {
 		return err
 	}
 	body, err := call.ParseBody()
@@ -41,7 +34,7 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 	_, err = h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
 		if len(call.Body) == 0 {
 			return nil, rest.NewValidationError("mapping source is missing")
-		} else if err := cmp.Or(checkDeadline(), reserveUpdate(index.Settings.Mappings)); err != nil {
+		} else if err := cmp.Or(checkDeadline(), reservation.ReserveMerge(index.Settings.Mappings)); err != nil {
 			return nil, err
 		}
 		update, _ := parseUpdate()
