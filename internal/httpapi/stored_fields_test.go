@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"testing"
 
 	"syncset/internal/httpapi"
@@ -29,4 +30,17 @@ func TestRepeatedStoredValuesAreReserved(t *testing.T) {
 	client.RequireStatus(201, "PUT /scans/_doc/1", `{"a":`+newDocumentOfSize(1<<20)+"}")
 	client.RequireStatus(200, "GET /scans/_doc/1?stored_fields=a.0,a.1", "")
 	client.RequireStatus(413, "GET /scans/_doc/1?stored_fields=*", "")
+}
+
+func TestStoredFieldsAreResolvedOnceForAllHits(t *testing.T) {
+	const hitCount, maxSize = 200, 4 << 20
+	client, _ := startServer(t)
+	aliases := buildWideObject(50, `{"type":"alias","path":"code"}`)
+	client.RequireStatus(200, "PUT /scans", `{"mappings":{"properties":{"code":{"type":"keyword"},`+aliases[1:]+"}}")
+	for id := range hitCount {
+		client.RequireStatus(201, fmt.Sprint("PUT /scans/_doc/", id), `{"code":"a"}`)
+	}
+	if size := measureAllocatedSize(func() { client.RequireStatus(200, "GET /scans/_search?size=200&stored_fields=*", "") }); size > maxSize {
+		t.Errorf("allocated %d bytes, expected at most %d", size, maxSize)
+	}
 }

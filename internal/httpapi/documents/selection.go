@@ -12,13 +12,14 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
-// fieldSelection says which parts of a document a response has. It is immutable. nil means that the
+// fieldSelection says which parts of a document a response has. Only its cache changes. nil means that the
 // client gave no selection, which is the whole source for a read and nothing for an update.
 type fieldSelection struct {
 	hasSourceOption bool
 	omitsSource     bool
 	filter          *jsonvalue.Filter
 	storedFields    []string
+	resolvedFields  storedFieldCache
 }
 
 // filterMemorySize is charged to the memory budget for each filter that a request body defines.
@@ -92,7 +93,7 @@ func (s *fieldSelection) applyMember(call *rest.Call, name string, value gjson.R
 func (s *fieldSelection) replaceSource(omitsSource bool, includes, excludes []string) (_ *fieldSelection, err error) {
 	replaced := &fieldSelection{hasSourceOption: true, omitsSource: omitsSource}
 	if s != nil {
-		replaced.storedFields = s.storedFields
+		replaced.storedFields, replaced.resolvedFields = s.storedFields, s.resolvedFields
 	}
 	if len(includes)+len(excludes) > 0 {
 		if replaced.filter, err = jsonvalue.NewSourceFilter(includes, excludes); err != nil {
@@ -112,7 +113,7 @@ func (s *fieldSelection) replaceStoredFields(storedFields []string) (*fieldSelec
 	if s != nil {
 		replaced = *s
 	}
-	replaced.storedFields = slices.Compact(slices.Sorted(slices.Values(storedFields)))
+	replaced.storedFields, replaced.resolvedFields = slices.Compact(slices.Sorted(slices.Values(storedFields))), storedFieldCache{}
 	if !replaced.hasSourceOption {
 		replaced.omitsSource = !slices.Contains(storedFields, "_source")
 	}

@@ -11,13 +11,40 @@ import (
 	"syncset/internal/query/mapping"
 )
 
+// storedFieldCache has the fields that one request's stored_fields selects in each index.
+type storedFieldCache map[*protocol.IndexSettings][]mapping.StoredField
+
+// resolveStoredFields returns an incomplete list once the call's filter deadline has expired.
+func (s *fieldSelection) resolveStoredFields(call *rest.Call, index *protocol.Index) []mapping.StoredField {
+	resolved, isCached := s.resolvedFields[index.Settings]
+	deadline := call.GetFilterDeadline()
+	if isCached || !deadline.AllowScan(len(index.Settings.Mappings)) {
+		return resolved
+	}
+	selectsAll, resolvedNames := slices.Contains(s.storedFields, "*"), map[string]bool{}
+	isSelected := func(name string) bool {
+		_, isListed := slices.BinarySearch(s.storedFields, name)
+		return (selectsAll || isListed) && !resolvedNames[name]
+	}
+	catalog.GetMappings(index).VisitStoredFields(isSelected, deadline.AllowScan, func(field mapping.StoredField) (continues bool) {
+		const overheadSize = 64
+		size := overheadSize + len(field.Name)
+		for _, path := range field.SourcePaths {
+			size += overheadSize + len(path)
+		}
+		resolved, resolvedNames[field.Name] = append(resolved, field), true
+		return call.ReserveFilteredOutput(size)
+	})
+	if !deadline.IsExpired() {
+		s.resolvedFields[index.Settings] = resolved
+	}
+	return resolved
+}
+
 // appendStoredFields appends the fields member after a comma, unless it would be empty. As in OpenSearch, it has those of
 // stored_fields that the mappings declare with "store": true.
 func (s *fieldSelection) appendStoredFields(output []byte, call *rest.Call, index *protocol.Index, source []byte) []byte {
-	selectsAll, allowScan := slices.Contains(s.storedFields, "*"), call.GetFilterDeadline().AllowScan
-	if !allowScan(len(index.Settings.Mappings)) {
-		return output
-	}
+	allowScan := call.GetFilterDeadline().AllowScan
 	// Many fields can repeat the same values, so the response's reservation for the source need not suffice.
 	reservedEnd := len(output) + len(source)
 	reserveOutput := func(size int) bool {
@@ -29,12 +56,8 @@ func (s *fieldSelection) appendStoredFields(output []byte, call *rest.Call, inde
 		reservedEnd += growth
 		return call.ReserveFilteredOutput(copyCount * growth)
 	}
-	appendedNames := map[string]bool{}
-	isSelected := func(name string) bool {
-		_, isListed := slices.BinarySearch(s.storedFields, name)
-		return (selectsAll || isListed) && !appendedNames[name]
-	}
-	catalog.GetMappings(index).VisitStoredFields(isSelected, allowScan, func(field mapping.StoredField) (continues bool) {
+	hasFields := false
+	for _, field := range s.resolveStoredFields(call, index) {
 		valueCount := 0
 		appendValue := func(value string) bool {
 			if value == "null" {
@@ -47,7 +70,7 @@ func (s *fieldSelection) appendStoredFields(output []byte, call *rest.Call, inde
 				output = append(output, ',')
 			case valueCount > 0 || !reserveOutput(len(field.Name)+len(value)):
 				return false
-			case len(appendedNames) == 0:
+			case !hasFields:
 				output = append(jsonvalue.AppendString(output, `,"fields":{`, field.Name), ":["...)
 			default:
 				output = append(jsonvalue.AppendString(output, ",", field.Name), ":["...)
@@ -56,14 +79,17 @@ func (s *fieldSelection) appendStoredFields(output []byte, call *rest.Call, inde
 			return true
 		}
 		isRefused := slices.ContainsFunc(field.SourcePaths, func(path string) bool {
-			return !allowScan(len(source)) || !fields.VisitSourceValues(source, path, appendValue)
+			const setupSize = 512 // Starting an extraction takes as long as scanning this many bytes.
+			return !allowScan(setupSize+len(source)) || !fields.VisitSourceValues(source, path, appendValue)
 		})
 		if valueCount > 0 {
-			output, appendedNames[field.Name] = append(output, ']'), true
+			output, hasFields = append(output, ']'), true
 		}
-		return !isRefused
-	})
-	if len(appendedNames) > 0 {
+		if isRefused {
+			break
+		}
+	}
+	if hasFields {
 		output = append(output, '}')
 	}
 	return output

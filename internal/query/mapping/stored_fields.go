@@ -16,6 +16,9 @@ type StoredField struct {
 	NullValue string
 }
 
+// scanCount plain scans of some definitions take about as long as parsing them.
+const scanCount = 8
+
 // definitionWalker visits the fields that hold values of the document itself, and so none inside a nested or disabled object.
 type definitionWalker struct {
 	// allowScan precedes each scan of size bytes, and can end the walk.
@@ -30,7 +33,7 @@ type definitionWalker struct {
 func (w *definitionWalker) walkFields(fields gjson.Result, prefix []byte, sourceSize int) bool {
 	if !fields.IsObject() {
 		return true
-	} else if !w.allowScan(len(fields.Raw)) {
+	} else if !w.allowScan(scanCount * len(fields.Raw)) {
 		return false
 	}
 	for member, definition := range fields.ForEach {
@@ -70,7 +73,7 @@ func (m *Mappings) VisitStoredFields(isSelected func(name string) bool, allowSca
 		}
 		path := stored.Name[:sourceSize]
 		if getType(definition) == typeAlias {
-			if !allowScan(len(m.unparsed.Raw)) {
+			if !allowScan(scanCount * len(m.unparsed.Raw)) {
 				return false
 			}
 			target, err := m.findSource(stored.Name)
