@@ -538,8 +538,10 @@ type DiskReport struct {
 	PreviousLoad *LoadReport `protobuf:"bytes,350,opt,name=previous_load,json=previousLoad,proto3" json:"previous_load,omitempty"`
 	// How long the node's liveness check delays the deletion of an unlisted copy. Zero in release 0.4.0.
 	DeletionDelaySeconds uint32 `protobuf:"varint,520,opt,name=deletion_delay_seconds,json=deletionDelaySeconds,proto3" json:"deletion_delay_seconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The copies that lack postings of a secondary index, or may lack them once they are installed. Empty in release 0.5.0.
+	UnindexedCopyIds []uint64 `protobuf:"varint,620,rep,packed,name=unindexed_copy_ids,json=unindexedCopyIds,proto3" json:"unindexed_copy_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -612,6 +614,13 @@ func (x *DiskReport) GetDeletionDelaySeconds() uint32 {
 		return x.DeletionDelaySeconds
 	}
 	return 0
+}
+
+func (x *DiskReport) GetUnindexedCopyIds() []uint64 {
+	if x != nil {
+		return x.UnindexedCopyIds
+	}
+	return nil
 }
 
 // LoadReport covers the time since a node's previous one, and the shards that the node has led throughout.
@@ -1270,7 +1279,7 @@ const file_session_proto_rawDesc = "" +
 	"\vRestoration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
-	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xf7\x02\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xa6\x03\n" +
 	"\n" +
 	"DiskReport\x12%\n" +
 	"\x0eavailable_size\x18\x01 \x01(\x03R\ravailableSize\x12A\n" +
@@ -1279,7 +1288,8 @@ const file_session_proto_rawDesc = "" +
 	"\x0etransient_size\x18\x03 \x01(\x03R\rtransientSize\x12(\n" +
 	"\x04load\x18\xa7\x02 \x01(\v2\x13.syncset.LoadReportR\x04load\x129\n" +
 	"\rprevious_load\x18\xde\x02 \x01(\v2\x13.syncset.LoadReportR\fpreviousLoad\x125\n" +
-	"\x16deletion_delay_seconds\x18\x88\x04 \x01(\rR\x14deletionDelaySeconds\x1a<\n" +
+	"\x16deletion_delay_seconds\x18\x88\x04 \x01(\rR\x14deletionDelaySeconds\x12-\n" +
+	"\x12unindexed_copy_ids\x18\xec\x04 \x03(\x04R\x10unindexedCopyIds\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"8\n" +
