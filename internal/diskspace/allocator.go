@@ -42,7 +42,7 @@ func (p Priority) isLasting() bool {
 type Usage struct {
 	FreeSize, Watermark int64
 	LacksInodes         bool
-	// HasRefusedWrite means that the log or a flush waits for space, whatever FreeSize says.
+	// HasRefusedWrite means that the log, a flush or its reserve lacks space, whatever FreeSize says.
 	HasRefusedWrite bool
 	// TrimmableSize is the part of the log that is kept only for its retention, or that a flush can release.
 	TrimmableSize int64

@@ -23,3 +23,22 @@ func TestProbeFindsTheSpaceThatAQuotaLeaves(t *testing.T) {
 		t.Errorf("limit=%d on a file system without fallocate, expected none", *limit)
 	}
 }
+
+func TestRefusedFlushReserveIsReportedUntilTheFlush(t *testing.T) {
+	directory := t.TempDir()
+	r, err := OpenReserves(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.resizeFile = func(string, int64, int64, bool) error { return syscall.EDQUOT }
+	usage := Usage{FreeSize: 10 << 30, Watermark: 1 << 30}
+	for _, step := range []struct {
+		bufferedSize int64
+		isExpected   bool
+	}{{0, false}, {8 << 20, true}, {4 << 20, true}, {0, false}} {
+		r.AdjustSizes(usage, Demand{BufferedSize: step.bufferedSize})
+		if usage.HasRefusedWrite = r.LacksFlushReserve(); usage.HasRefusedWrite != step.isExpected {
+			t.Errorf("bufferedSize=%d: LacksFlushReserve=%t, expected %t", step.bufferedSize, usage.HasRefusedWrite, step.isExpected)
+		}
+	}
+}

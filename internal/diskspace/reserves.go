@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,12 +42,16 @@ type Demand struct {
 // Reserves holds the space that other programs must not take, as files. It is safe for concurrent use.
 type Reserves struct {
 	directory string
+	// resizeFile is the function of that name, except in tests.
+	resizeFile func(path string, currentSize, size int64, isDurable bool) error
 
 	mutex                  sync.Mutex
 	startupSize, flushSize int64
 	// isReclaimed is set once the startup reserve has had its whole size, or has been lent, since the start.
 	isReclaimed  bool
 	hasAllInodes bool
+	// lacksFlushReserve is the result of LacksFlushReserve.
+	lacksFlushReserve atomic.Bool
 }
 
 // OpenReserves frees the reserves of an earlier process in directory.
@@ -55,7 +60,7 @@ func OpenReserves(directory string) (*Reserves, error) {
 	for _, name := range []string{StartupReserveName, flushReserveName, probeName} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
 	}
-	r := &Reserves{directory: directory}
+	r := &Reserves{directory: directory, resizeFile: resizeFile}
 	r.lendInodes()
 	return r, err
 }
@@ -72,7 +77,14 @@ func (r *Reserves) AdjustSizes(usage Usage, demand Demand) {
 	} else if !demand.IsStarting {
 		r.reserveInodes()
 	}
-	r.resizeFlushReserve(computeFlushSize(r.flushSize, demand.BufferedSize, availableSize))
+	err := r.resizeFlushReserve(computeFlushSize(r.flushSize, demand.BufferedSize, availableSize))
+	r.lacksFlushReserve.Store(datadir.IsDiskFull(err) || r.lacksFlushReserve.Load() && demand.BufferedSize > maxUnreservedBufferSize)
+}
+
+// LacksFlushReserve reports whether the buffers have outgrown the space that could be reserved for them, and are still
+// unflushed. At a quota, that is the last time at which their flush fits: into the previous reserve, which is now free.
+func (r *Reserves) LacksFlushReserve() bool {
+	return r.lacksFlushReserve.Load()
 }
 
 // LendStartupReserve frees it for a write that may precede a deletion. AdjustSizes takes back half of what that leaves.
@@ -88,7 +100,7 @@ func (r *Reserves) LendStartupReserve() {
 func (r *Reserves) ReleaseFlushReserve() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.resizeFlushReserve(0)
+	_ = r.resizeFlushReserve(0) // Only a growth returns an error.
 }
 
 // computeStartupSize takes availableSize without the watermark, and freeSize with it.
@@ -130,21 +142,27 @@ func computeFlushSize(currentSize, bufferedSize, availableSize int64) int64 {
 // resizeStartupReserve makes a growth durable, because the next start depends on it.
 func (r *Reserves) resizeStartupReserve(size int64) {
 	isShrinking := size < r.startupSize
-	if size != r.startupSize && resizeFile(filepath.Join(r.directory, StartupReserveName), r.startupSize, size, true) == nil {
+	if size != r.startupSize && r.resizeFile(filepath.Join(r.directory, StartupReserveName), r.startupSize, size, true) == nil {
 		r.startupSize = size
 	}
 	r.isReclaimed = r.isReclaimed || isShrinking || r.startupSize == StartupReserveSize
 }
 
-func (r *Reserves) resizeFlushReserve(size int64) {
+// resizeFlushReserve frees the whole reserve if it cannot have size, and returns the cause.
+func (r *Reserves) resizeFlushReserve(size int64) (err error) {
 	path := filepath.Join(r.directory, flushReserveName)
 	if size == r.flushSize {
-		return
-	} else if size > 0 && resizeFile(path, r.flushSize, size, false) == nil {
-		r.flushSize = size
-	} else if os.RemoveAll(path) == nil {
+		return nil
+	} else if size > 0 {
+		if err = r.resizeFile(path, r.flushSize, size, false); err == nil {
+			r.flushSize = size
+			return nil
+		}
+	}
+	if os.RemoveAll(path) == nil {
 		r.flushSize = 0
 	}
+	return err
 }
 
 // resizeFile never frees the bytes that the file keeps. A failed growth leaves currentSize.

@@ -60,7 +60,7 @@ func TestStartupReserveGrowsBelowTheWatermark(t *testing.T) {
 		"expiry needs the space":    {2048, 8192, 0, true, 2048},
 		"expiry lacks space":        {4096, 0, 0, true, 2048},
 	} {
-		reserves := &Reserves{directory: t.TempDir(), startupSize: test.currentKiB << 10, isReclaimed: true}
+		reserves := &Reserves{directory: t.TempDir(), resizeFile: resizeFile, startupSize: test.currentKiB << 10, isReclaimed: true}
 		path := filepath.Join(reserves.directory, StartupReserveName)
 		testutil.RequireNoError(t, os.WriteFile(path, make([]byte, reserves.startupSize), 0o600))
 		demand := Demand{BufferedSize: test.bufferedKiB << 10, HasUnflushedExpiry: test.hasUnflushedExpiry}

@@ -44,7 +44,7 @@ func (s *storage) monitorDiskSpace() {
 	startTime := time.Now()
 	var adjustmentTime time.Time
 	for interval := time.Duration(0); s.tasks.sleepUnlessClosed(interval); {
-		s.hasRefusedWrite.Store(s.log.LacksSpace() || s.engine.IsFlushBlocked())
+		s.hasRefusedWrite.Store(s.log.LacksSpace() || s.engine.IsFlushBlocked() || s.reserves.LacksFlushReserve())
 		if measured, err := s.readFileSystemUsage(); err == nil {
 			s.quota.UpdateLimit(measured)
 		}
@@ -57,7 +57,7 @@ func (s *storage) monitorDiskSpace() {
 			})
 		}
 		// The log cannot be trimmed before a flush, which needs space of its own.
-		if s.engine.EstimateFlushSize() > usage.FreeSize/maxBufferedSizeDivisor {
+		if s.engine.EstimateFlushSize() > usage.FreeSize/maxBufferedSizeDivisor || s.reserves.LacksFlushReserve() {
 			s.engine.RequestFlush()
 		}
 		if interval = diskSpaceInterval; !usage.IsFull() && usage.FreeSize < lowSpaceWatermarkCount*usage.Watermark {
