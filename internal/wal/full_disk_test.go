@@ -145,7 +145,10 @@ func TestSyncThatLacksSpaceStopsTheLog(t *testing.T) {
 		log.appendEntries(1, 1, 2, 1)
 		log.requestSync()
 		select {
-		case <-log.failures:
+		case err := <-log.failures:
+			if !strings.Contains(err.Error(), cause.Error()) {
+				t.Errorf("failure=%v, expected %v", err, cause)
+			}
 		case <-log.synced:
 			t.Errorf("a batch was reported after its fsync failed with %v", cause)
 		}
