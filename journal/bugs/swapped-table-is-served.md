@@ -7,8 +7,10 @@
 **Fix.** The first open of a table compares its size and the hash of its first 4 KiB, a new optional field of the manifest. The size, the keys and the index block are not enough: in the
 script all three are equal. A table of 0.5.0 has no such field, so up to 1 MiB its whole hash is compared, and above that its size. A manifest of another shard now damages its copy too.
 
-**Test.** `TestMisplacedFileIsNotOpened`, which failed without the fix.
+`salvage` skips and names such a file, if all of its checksums are valid. Otherwise the repair of the damaged copy would import the other index.
+
+**Tests.** `TestMisplacedFileIsNotOpened`, which failed without the fix, `TestMisplacedTableIsNotSalvaged` and `TestOnlyAnotherIntactTableIsMisplaced`.
 
 **Cost.** One read of 4 KiB per table and process, and per scan.
 
-**Limit.** A file that is overwritten while it is open, or that has the same size and first 4 KiB, is found only by the scrub. `salvage` reads tables without their manifest.
+**Limit.** A file that is overwritten while it is open, or that has the same size and first 4 KiB, is found only by the scrub.

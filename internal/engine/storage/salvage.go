@@ -48,16 +48,41 @@ func (s *Salvager) ListCopies(shard protocol.ShardID) (copyIDs []protocol.CopyID
 	return copyIDs
 }
 
+// loadManifest returns nil if the copy's manifest is missing, unreadable or that of another shard.
+func (s *Salvager) loadManifest(copyID protocol.CopyID) *Manifest {
+	entry := registryEntry{id: copyID}
+	if index, exists := slices.BinarySearchFunc(s.entries, entry, compareCatalogEntries); exists {
+		entry = s.entries[index]
+	}
+	manifest, _ := s.store.loadManifest(entry)
+	return manifest
+}
+
+// listMisplacedPaths returns the paths of the manifest's tables whose files are other tables. manifest may be nil.
+func (s *Salvager) listMisplacedPaths(copyID protocol.CopyID, manifest *Manifest) (paths []string) {
+	if manifest == nil {
+		return nil
+	}
+	for _, info := range manifest.ListTables() {
+		if path := s.store.getTablePath(copyID, info.Number); table.IsMisplaced(s.store.options.FS, path, &info) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // ReadSummary returns the summary in the copy's manifest, which is zero if that is missing or unreadable, and whether
 // every table of that manifest exists.
 func (s *Salvager) ReadSummary(copyID protocol.CopyID) (summary partition.Summary, hasAllTables bool) {
-	manifest, err := s.store.loadManifest(registryEntry{id: copyID})
-	if err != nil || manifest == nil {
+	manifest := s.loadManifest(copyID)
+	if manifest == nil {
 		return summary, false
 	}
+	misplacedPaths := s.listMisplacedPaths(copyID, manifest)
 	isMissing := func(info table.Info) bool {
-		_, err := s.store.options.FS.Stat(s.store.getPath(fmt.Sprintf(tableNameFormat, copyID, info.Number)))
-		return err != nil
+		path := s.store.getTablePath(copyID, info.Number)
+		_, err := s.store.options.FS.Stat(path)
+		return err != nil || slices.Contains(misplacedPaths, path)
 	}
 	return manifest.Summary, !slices.ContainsFunc(manifest.Runs, func(run Run) bool { return run.IsExternal || slices.ContainsFunc(run.Tables, isMissing) })
 }
@@ -92,6 +117,7 @@ func (s *Salvager) visitTables(copyID protocol.CopyID, isSelected func(name stri
 		}
 		return nil
 	}
+	misplacedPaths := s.listMisplacedPaths(copyID, s.loadManifest(copyID))
 	fileSystem, directories := s.store.options.FS, []string{s.store.getPath()}
 	quarantined, _ := fileSystem.List(s.store.getPath(quarantineName)) // It rarely exists.
 	for _, name := range quarantined {
@@ -102,6 +128,8 @@ func (s *Salvager) visitTables(copyID protocol.CopyID, isSelected func(name stri
 		err = errors.Join(err, listError)
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) || !isSelected(name) }) {
 			switch path := fileSystem.PathJoin(directory, name); {
+			case slices.Contains(misplacedPaths, path):
+				err = errors.Join(err, fmt.Errorf("%s is another table than the manifest of copy %d lists", path, copyID))
 			case strings.HasPrefix(name, fmt.Sprint(copyFilePrefix, copyID, "-")):
 				err = errors.Join(err, table.SalvageRecords(fileSystem, path, visitRecord))
 			case !strings.HasPrefix(name, copyFilePrefix):
