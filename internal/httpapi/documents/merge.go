@@ -66,6 +66,9 @@ func (o *mergeOptions) applyTo(write *protocol.Write, version uint64) {
 	write.SetMergeOption(protocol.MergeHasExternalVersion, IsExternalVersion(o.originVersionType, version))
 	write.SetMergeOption(protocol.MergePrefersHigherVersion, o.prefersHigherVersion)
 	write.SetMergeOption(protocol.MergeKeepsExisting, o.keepsExisting)
+	if o.keepsExisting && write.Action == protocol.ActionIndex {
+		write.Action = protocol.ActionCreate // A primary of release 0.5.0 ignores the option.
+	}
 }
 
 // authorizeMerge lets a merge lower a version only for a client that could force it, and logs it like a forced write.

@@ -177,7 +177,7 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 		i.authorizeMerge(call)
 	}
 	isExternallyVersioned := i.write.Action == protocol.ActionIndex && i.write.Condition.IsExternal() && i.write.Origin == ""
-	if hasRole || call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
+	if hasRole || call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate && !i.write.IsMerge() || isExternallyVersioned) &&
 		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned && !i.write.IsFirstVersion()) {
 		return nil
 	}

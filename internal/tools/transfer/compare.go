@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
@@ -276,7 +277,7 @@ func (c *comparison) fetchStored(ctx context.Context, keys []documentKey) ([]gjs
 	return fetchDocuments(ctx, c.target.session, fmt.Sprintf("/%s/_mget?_source=%t", c.target.escapedIndex, !c.options.FindsOnlyMissing), keys)
 }
 
-// fetchOriginals reads from every index of OpenSearch. The highest version wins, as in an import, and then the later index.
+// fetchOriginals reads from every index of OpenSearch. The later index wins, unless an earlier one has a higher timestamp as its version.
 func (c *comparison) fetchOriginals(ctx context.Context, keys []documentKey, includesSource bool) ([]gjson.Result, error) {
 	originals := make([]gjson.Result, len(keys))
 	for _, index := range c.indices {
@@ -291,7 +292,7 @@ func (c *comparison) fetchOriginals(ctx context.Context, keys []documentKey, inc
 					return nil, fmt.Errorf("--opensearch-url: %w", err)
 				}
 			}
-			if document.Exists() && document.Get("_version").Uint() >= originals[i].Get("_version").Uint() {
+			if earlierVersion := originals[i].Get("_version").Uint(); document.Exists() && (earlierVersion < protocol.MinTimestampVersion || document.Get("_version").Uint() >= earlierVersion) {
 				originals[i] = document
 			}
 		}

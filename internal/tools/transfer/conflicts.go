@@ -105,9 +105,9 @@ func (m *importer) classifyMerge(r *record, stored gjson.Result) {
 func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson.Result) error {
 	storedVersion := stored.Get("_version").Uint()
 	isSuperseded, isUnchanged := r.hasVersion && storedVersion > r.version, haveSameTokens(stored.Get("_source").Raw, r.source)
-	// Such a line does not say who has set its version, so only the option and the size of a timestamp do.
+	// The option lets a tombstone supersede such a line. It proves nothing about a document from another index.
 	isOrderedByVersion := r.kind == kindPlain && r.hasVersion && m.options.PrefersHigherVersion
-	isInDoubt, otherHistory := isSuperseded && !isUnchanged && !isOrderedByVersion && storedVersion < protocol.MinTimestampVersion, ""
+	isInDoubt, otherHistory := isSuperseded && !isUnchanged && (storedVersion < protocol.MinTimestampVersion || r.wasVersionLowered), ""
 	if isInDoubt {
 		var err error
 		if otherHistory, err = m.describeOtherHistory(ctx, r, stored.Get("_primary_term").Uint()); err != nil {

@@ -53,6 +53,8 @@ func (e *envelope) readMember(name string, value gjson.Result, parsed *record) {
 		e.version = value
 	case "_version_type":
 		e.versionType = value
+	case "_version_was_lowered":
+		parsed.wasVersionLowered = value.Type == gjson.True
 	case "_deleted":
 		e.salvagedDeletion = value
 	case "deleted":

@@ -167,6 +167,7 @@ func TestMergeOfIndicesDropsNoLineWithAnInternalVersion(t *testing.T) {
 	}
 	assertImportResult(t, server.URL, formatLine("day-1", 2, "in transit"), ImportResult{Imported: 1})
 	assertImportResult(t, server.URL, formatLine("day-2", 1, "delivered"), ImportResult{Rejected: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, formatLine("day-2", 1, "delivered"), ImportResult{Rejected: 1})
 	assertImportResult(t, server.URL, formatLine("day-2", 1, "in transit"), ImportResult{Superseded: 1})
 	assertImportResult(t, server.URL, formatLine("scans", 1, "sorted"), ImportResult{Superseded: 1})
 	assertImportResult(t, server.URL, formatLine("day-3", 1_800_000_001, "returned"), ImportResult{Imported: 1})

@@ -44,6 +44,8 @@ type record struct {
 	hasVersion          bool
 	// isDeletion is set for a tombstone, which has no source.
 	isDeletion bool
+	// wasVersionLowered is set if an earlier record of the key had a higher version.
+	wasVersionLowered bool
 	// isUnconfirmed is set for a salvaged entry that may never have committed.
 	isUnconfirmed bool
 	// isMerge is set if package recordmerge decides the line on the primary. isSuperseded is its answer that the shard
