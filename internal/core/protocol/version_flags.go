@@ -3,8 +3,7 @@ package protocol
 // MinTimestampVersion is below the current Unix time in seconds, and above any plausible count of a document's writes.
 const MinTimestampVersion = 1 << 30
 
-// VersionFlags describe the version of a record. They are zero before cluster version 6, and for the usual versions:
-// timestamps that a client has set, and counts of writes.
+// VersionFlags describe the version of a record. They are zero before cluster version 6, and for a count of writes.
 type VersionFlags uint8
 
 // The values are stored on disk.
@@ -13,6 +12,9 @@ const (
 	VersionTypeInverted VersionFlags = 1 << iota
 	// VersionWasLowered is set if this write, or an earlier one since the key last had no record, has lowered the version.
 	VersionWasLowered
+	// VersionWasNeverForced is set if an external write stored the key while it had no record, and no force, page or merge
+	// has followed. Only this flag rules out a repair, which a record from an earlier release or another log does not show.
+	VersionWasNeverForced
 	// VersionFlagLimit exceeds every combination.
 	VersionFlagLimit
 )

@@ -52,7 +52,7 @@ func Decide(write *protocol.Write, current *protocol.Document, target *partition
 func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo uint64, target *partition.Summary) Decision {
 	storesMissing, wasStored := write.Flags&protocol.FlagStoresMissing != 0, offered.seqNo != 0 && offered.seqNo <= commonSeqNo
 	switch removedSeqNo := target.RemovedSeqNo; {
-	case storesMissing && wasStored && target.PurgeHorizon > commonSeqNo: // One of those tombstones may have been this key's.
+	case storesMissing && offered.seqNo != 0 && mayLackLaterTombstone(offered, commonSeqNo, target):
 		return Conflict
 	case storesMissing:
 		return Apply

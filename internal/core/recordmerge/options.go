@@ -25,6 +25,13 @@ func ComputeVersionFlags(write *protocol.Write, current *protocol.Document, vers
 	if version < current.Version {
 		flags |= protocol.VersionWasLowered
 	}
+	switch {
+	case write.IsMerge() || write.Condition == protocol.ConditionForce:
+	case current.IsStored():
+		flags |= current.VersionFlags & protocol.VersionWasNeverForced
+	case isExternal:
+		flags |= protocol.VersionWasNeverForced
+	}
 	return flags
 }
 
@@ -88,8 +95,12 @@ func (d Decision) compareRestoredVersion(write *protocol.Write, current *protoco
 		return Apply
 	case !hasTimestamps && !write.HasMergeOption(protocol.MergePrefersHigherVersion):
 		return d
-	case d == Conflict || mayHaveBeenMissing && compareVersions(write, current) == Apply:
+	case d == Conflict && (write.Version < current.Version || write.HasMergeOption(protocol.MergePrefersHigherVersion)):
 		return compareVersions(write, current)
+	case current.VersionFlags&protocol.VersionWasNeverForced == 0: // The stored version may be a repair of the line's.
+		return d
+	case (d == Conflict || mayHaveBeenMissing) && compareVersions(write, current) == Apply:
+		return Apply
 	default:
 		return d
 	}

@@ -66,11 +66,12 @@ func exportSnapshot(c *modelCopy) (file []offeredLine) {
 	return file
 }
 
-// wasDeletedIn reports whether the log of c has the line's entry, and ends its key with a deletion.
+// wasDeletedIn reports whether the log of c ends the line's key with a deletion, which follows the line's write or a merged copy of it.
 func (l *offeredLine) wasDeletedIn(c *modelCopy) bool {
 	summary, offered := c.summarizeEntries(len(c.entries)), decodeOrigin(l.write.Origin)
 	isInLog := offered.isAtOrBefore(origin{seqNo: summary.Applied.SeqNo, history: summary.GetLineage()})
-	return isInLog && c.findLastEntry(l.Key, len(c.entries)).Operation.IsDeletion()
+	last := c.findLastEntry(l.Key, len(c.entries))
+	return last.Operation.IsDeletion() && (isInLog || last.writes.includes(l.ownWrite))
 }
 
 // explainStoring returns why p may store line over last, whose record is current, or "" if it must not.

@@ -39,6 +39,12 @@ func decidePurgeCheck(check origin, target *partition.Summary) Decision {
 	return Conflict
 }
 
+// mayLackLaterTombstone reports whether the key of offered may have had a later deletion, of which target has no record. A shard can
+// get a document without its entry, from a page or an import. A standby's first copy omits the tombstones that its source has purged.
+func mayLackLaterTombstone(offered origin, commonSeqNo uint64, target *partition.Summary) bool {
+	return target.PurgeHorizon > commonSeqNo || commonSeqNo == 0 && target.LastPage.SeqNo != 0 || isOutdatedByMergedCopy(offered, target)
+}
+
 func isOutdatedByMergedCopy(offered origin, target *partition.Summary) bool {
 	return slices.ContainsFunc(target.MergedOrigins, func(merged []byte) bool {
 		return decodeOrigin(protocol.Origin(merged)).mayHavePurgedDeletionOf(offered)
