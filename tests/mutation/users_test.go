@@ -18,10 +18,13 @@ var userMutations = map[string]patch{
 	"lock a user that the source has lost": {userPlanSource, " && !isOffered[name]", " && !isOffered[name] && false"},
 	"remove the last administrator":        {userPlanSource, "countAdministrators(state) == len(removals)", "false"},
 	"forget the own revocations":           {userMergeSource, "userstamp.Revocations(own.GetRevocations())", "userstamp.Revocations(nil)"},
-	"unite the grants in a conflict":       {userMergeSource, "common := intersectGrants(a.grants, b.grants)", "common := slices.Concat(a.grants, b.grants)"},
+	"unite the grants in a conflict":       {userMergeSource, "common := IntersectGrants(a.grants, b.grants)", "common := slices.Concat(a.grants, b.grants)"},
 	"accept a value below the listed":      {userRevocationsSource, "value.GetChangeNumber() < revoked.GetMinChangeNumber() || ", ""},
 	"restore a revoked user unasked":       {"usermerge/restore.go", "if isRequested && ", "if "},
 	"replace an unrelated own user":        {userMergeSource, " && userstamp.HaveSameAccess(own, offered)", ""},
+	"take a list in doubt for replaced":    {userMergeSource, "isAValid && m.revocations.AreGrantsReplaced(", "isAValid && m.revocations.AreGrantsRevoked("},
+	"identify a list by its content":       {userRevocationsSource, "{Fingerprint: authorID, ", "{Fingerprint: fingerprint, "},
+	"adopt no stamp after an upgrade":      {userPlanSource, "r.adoptStamps(state); len(plan.Records) > 0", "nil; false"},
 	"skip the changes made at version 5":   {"standby/users_version5.go", "if !r.hasStamps(state) || copied.GetHasUserStamps() {", "if copied.GetHasUserStamps() || true {"},
 }
 

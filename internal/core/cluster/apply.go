@@ -15,6 +15,7 @@ import (
 func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta, []*protocol.ChangeResult) {
 	base = cmp.Or(base, &State{})
 	e := newEditor(base)
+	e.leadershipID = command.GetLeadershipId()
 	results := make([]*protocol.ChangeResult, len(command.GetChanges()))
 	for index, change := range command.GetChanges() {
 		results[index] = cmp.Or(e.applyChange(change), &protocol.ChangeResult{})

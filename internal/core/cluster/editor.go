@@ -60,6 +60,9 @@ func (e *mapEditor[K, V]) listChangedRecords() (records []V, deletedKeys []K) {
 // editor builds the successor of a State. The embedded State always shows the changes so far.
 type editor struct {
 	*State
+	// leadershipID is that of the command that Apply applies.
+	leadershipID uint64
+
 	nodes     mapEditor[protocol.NodeID, *protocol.Node]
 	indices   mapEditor[string, *protocol.Index]
 	templates mapEditor[string, *protocol.Template]

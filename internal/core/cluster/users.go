@@ -70,7 +70,7 @@ func (e *editor) changeUsers(changes *protocol.UserChanges) *protocol.ChangeResu
 func (e *editor) stampChanges(changes *protocol.UserChanges) (users, tombstones []*protocol.User) {
 	for _, user := range changes.GetUsers() {
 		record := replaceGrants(cmp.Or(user, &protocol.User{}), user.GetGrants(), "")
-		stamped := userstamp.StampChange(e.FindUserRecord(record.Name), record, e.ClusterID)
+		stamped := userstamp.StampCommittedChange(e.FindUserRecord(record.Name), record, userstamp.Author{ClusterID: e.ClusterID, LeadershipID: e.leadershipID})
 		record.Stamp, record.Revocations = stamped.Stamp, stamped.Revocations
 		users = append(users, record)
 	}

@@ -50,7 +50,9 @@ func (r *UserRequest) PlanUsers(state *cluster.State) UserPlan {
 	if len(plan.Records) > 0 || plan.RetainedName != "" || !r.hasStamps(state) {
 		return plan
 	}
-	if !r.IsTail {
+	if plan.Records = r.adoptStamps(state); len(plan.Records) > 0 {
+		return plan
+	} else if !r.IsTail {
 		plan.HasStamps = true
 		return plan
 	}
@@ -75,9 +77,12 @@ func (r *UserRequest) mergeUsers(state *cluster.State, includesUsers bool) UserP
 		if r.isReplica(state.ClusterID, own, offered) || !includesUsers && len(offered.GetRevocations()) == 0 {
 			continue
 		} else if !includesUsers || own == nil && offered.GetSourceClusterId() == state.ClusterID { // It was deleted at version 5.
-			offered = &protocol.User{Name: offered.GetName(), Revocations: offered.GetRevocations()}
+			offered = selectRevocations(own, offered)
 		}
 		record, hasConflict := usermerge.MergeRecords(own, offered, preference)
+		if r.IsTail && userstamp.IsLive(record) && userstamp.IsLive(offered) && !isSameUser(record, offered) {
+			record, hasConflict = r.revokeUnsentNamesake(state, offered, record)
+		}
 		isExcluded := r.IsTail && own != nil && !userstamp.IsLive(own) && userstamp.IsLive(record) && state.HasUserTombstone(own.Name)
 		if isExcluded {
 			record, hasConflict = r.excludeUser(state, offered, record)
@@ -131,11 +136,28 @@ func (r *UserRequest) listOfferedRecords(state *cluster.State) []*protocol.User 
 // promotion. If its creation was unsent, that client may have meant it, so it is revoked. An older one stays at its own site.
 func (r *UserRequest) excludeUser(state *cluster.State, offered, record *protocol.User) (tombstone *protocol.User, isRevoked bool) {
 	tombstone = &protocol.User{Name: record.Name, Revocations: record.Revocations}
-	commonVersion, _ := FindCommonVersion(FindCopiedMetadata(state, r.Index, r.Source.ClusterId), r.Source, r.SourceStateVersion)
-	if offered.CreationVersion <= commonVersion {
+	if !r.isCreationUnsent(state, offered) {
 		return tombstone, false
 	}
 	return userstamp.StampChange(record, tombstone, state.ClusterID), true
+}
+
+func (r *UserRequest) isCreationUnsent(state *cluster.State, offered *protocol.User) bool {
+	commonVersion, _ := FindCommonVersion(FindCopiedMetadata(state, r.Index, r.Source.ClusterId), r.Source, r.SourceStateVersion)
+	return offered.CreationVersion > commonVersion
+}
+
+// revokeUnsentNamesake returns record with the deletion of offered, another user of its name, if the creation of that was unsent.
+// A client has then created the missing user again, and will not know that it must revoke two.
+func (r *UserRequest) revokeUnsentNamesake(state *cluster.State, offered, record *protocol.User) (_ *protocol.User, isRevoked bool) {
+	if !FindCopiedMetadata(state, r.Index, r.Source.ClusterId).GetHasAllUsers() || !r.isCreationUnsent(state, offered) {
+		return record, false
+	}
+	merged, _ := usermerge.MergeRecords(record, userstamp.StampChange(offered, &protocol.User{Name: offered.Name}, state.ClusterID), usermerge.PreferOwn)
+	if !userstamp.HaveSameAccess(merged, record) { // They share a password hash, which one revocation removes from both.
+		return record, false
+	}
+	return merged, true
 }
 
 // isReplica reports whether own is a copy of offered, which a merge would leave as it is.

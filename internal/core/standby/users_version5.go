@@ -3,6 +3,8 @@ package standby
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -32,6 +34,7 @@ func (r *UserRequest) planVersion5Changes(state *cluster.State) (plan UserPlan) 
 	var inferred version5Plan
 	if r.IsTail {
 		inferred = planVersion5Tail(state, r.Index, r.Source, r.SourceStateVersion)
+		plan.ConflictNames = r.intersectShadowedGrants(state, &inferred)
 	} else {
 		inferred = planVersion5Copy(state, r.Index, r.Source)
 	}
@@ -53,6 +56,57 @@ func (r *UserRequest) planVersion5Changes(state *cluster.State) (plan UserPlan) 
 		}
 	}
 	return plan
+}
+
+// intersectShadowedGrants adds to plan the users of a tail that both sites have changed, with the grants that both allow, and returns their names.
+func (r *UserRequest) intersectShadowedGrants(state *cluster.State, plan *version5Plan) (names []string) {
+	isPlanned := make(map[string]bool, len(plan.Users))
+	for _, user := range plan.Users {
+		isPlanned[user.Name] = true
+	}
+	for _, offered := range r.Source.Users {
+		_, isShadowed := slices.BinarySearch(plan.ShadowedNames, offered.Name)
+		own := state.Users[offered.Name]
+		if !isShadowed || isPlanned[offered.Name] || !r.hasStamps(state) || !isSameUser(own, offered) || usermerge.CoversGrants(offered.Grants, own.Grants) {
+			continue
+		}
+		user := copyWithOwner(own, own.SourceClusterId)
+		if user.Grants = usermerge.IntersectGrants(own.Grants, offered.Grants); len(user.Grants) == 0 {
+			user = &protocol.User{Name: own.Name}
+		}
+		plan.Users, names = append(plan.Users, user), append(names, own.Name)
+	}
+	return names
+}
+
+// adoptStamps returns the replicas that were copied without the source's stamp, now with it. Their own or derived stamps
+// would count as revoked, or as concurrent changes.
+func (r *UserRequest) adoptStamps(state *cluster.State) (records []*protocol.User) {
+	for _, offered := range r.Source.Users {
+		own := state.Users[offered.Name]
+		if offered.Stamp == nil && own.GetStamp() == nil || !userstamp.HaveSameAccess(own, offered) || own.Stamp != nil && own.SourceClusterId != r.Source.ClusterId {
+			continue
+		}
+		record, _ := usermerge.MergeRecords(own, offered, usermerge.PreferOffered)
+		record.SourceClusterId, record.SourceStateVersion = own.SourceClusterId, own.SourceStateVersion
+		if userstamp.HaveSameAccess(own, record) && !isSameRecord(own, record) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// selectRevocations returns offered as a tombstone. It omits the revoked lists of grants if own is the same user, because
+// the stamp of own may be derived from a list that the source has set again. planVersion5Changes has merged the grants.
+func selectRevocations(own, offered *protocol.User) *protocol.User {
+	tombstone := &protocol.User{Name: offered.GetName(), Revocations: offered.GetRevocations()}
+	if isSameUser(own, offered) {
+		tombstone = proto.CloneOf(tombstone)
+		for _, entry := range tombstone.Revocations {
+			entry.Grants = nil
+		}
+	}
+	return tombstone
 }
 
 // buildVersion5Record returns the record that replaces own with user. It has a stamp only if own has one, because the

@@ -108,6 +108,7 @@ func (m *merger) isUsable(s *side) bool {
 
 // mergeSides merges two states of one user. It returns nil if they have no grant in common.
 func (m *merger) mergeSides(preferred, other *side) *side {
+	grants, grantsStamp := m.mergeGrants(preferred, other)
 	allPasswords := slices.Concat(preferred.stamp.Passwords, other.stamp.Passwords)
 	preferred, other = preferred.dropUnrecordedRevocations(other), other.dropUnrecordedRevocations(preferred)
 	if !preferred.hasAllPasswords(other) {
@@ -121,7 +122,7 @@ func (m *merger) mergeSides(preferred, other *side) *side {
 	for i, password := range result.stamp.Passwords {
 		result.stamp.Passwords[i] = userstamp.JoinValues(password, other.findPassword(password))
 	}
-	result.grants, result.stamp.Grants = m.mergeGrants(preferred, other)
+	result.grants, result.stamp.Grants = grants, grantsStamp
 	m.revocations = m.revocations.RevokeReplaced(result.stamp, allPasswords, []*protocol.ValueStamp{preferred.stamp.Grants, other.stamp.Grants})
 	if len(result.grants) == 0 {
 		m.revocations = m.revocations.RevokeUser(result.stamp)
@@ -130,27 +131,37 @@ func (m *merger) mergeSides(preferred, other *side) *side {
 	return result
 }
 
+// mergeGrants returns the list that has replaced the other one. In doubt it returns their intersection, if possible with the
+// stamp of a, or else of b, so that the next change at that site replaces it without a conflict.
 func (m *merger) mergeGrants(a, b *side) (access.Grants, *protocol.ValueStamp) {
-	isARevoked, isBRevoked := m.revocations.AreGrantsRevoked(a.stamp), m.revocations.AreGrantsRevoked(b.stamp)
+	isAValid, isBValid := !m.revocations.AreGrantsRevoked(a.stamp), !m.revocations.AreGrantsRevoked(b.stamp)
 	switch {
-	case isARevoked && !isBRevoked:
-		return b.grants, b.stamp.Grants
-	case isBRevoked && !isARevoked:
+	case isAValid && m.revocations.AreGrantsReplaced(b.stamp):
 		return a.grants, a.stamp.Grants
-	case !isARevoked && a.stamp.Grants.Fingerprint == b.stamp.Grants.Fingerprint:
+	case isBValid && m.revocations.AreGrantsReplaced(a.stamp):
+		return b.grants, b.stamp.Grants
+	case isAValid && a.stamp.Grants.Fingerprint == b.stamp.Grants.Fingerprint && userstamp.AreGrantsEqual(a.grants, b.grants):
 		return a.grants, userstamp.JoinValues(a.stamp.Grants, b.stamp.Grants)
 	}
-	m.hasConflict = true
-	common := intersectGrants(a.grants, b.grants)
-	var current []*protocol.ValueStamp
-	if !isARevoked {
-		current = []*protocol.ValueStamp{a.stamp.Grants, b.stamp.Grants}
+	isACovered, isBCovered := CoversGrants(b.grants, a.grants), CoversGrants(a.grants, b.grants)
+	m.hasConflict = m.hasConflict || !isACovered || !isBCovered
+	switch {
+	case isAValid && isACovered:
+		return a.grants, a.stamp.Grants
+	case isBValid && isBCovered:
+		return b.grants, b.stamp.Grants
 	}
-	return common, m.revocations.StampGrants(a.stamp.CreatorId, common, current)
+	common := IntersectGrants(a.grants, b.grants)
+	return common, m.revocations.StampGrants(a.stamp.CreatorId, userstamp.Author{}, common, []*protocol.ValueStamp{a.stamp.Grants, b.stamp.Grants})
 }
 
-// intersectGrants returns the grants of either list that the other list covers. It is no longer than the longer list.
-func intersectGrants(a, b access.Grants) (common access.Grants) {
+// CoversGrants reports whether grants allows everything that covered does.
+func CoversGrants(grants, covered access.Grants) bool {
+	return !slices.ContainsFunc(covered, func(grant *protocol.Grant) bool { return !coversGrant(grants, grant) })
+}
+
+// IntersectGrants returns the grants of either list that the other list covers. It is no longer than the longer list.
+func IntersectGrants(a, b access.Grants) (common access.Grants) {
 	for _, grant := range slices.Concat(a, b) {
 		if coversGrant(a, grant) && coversGrant(b, grant) && !coversGrant(common, grant) && len(common) < max(len(a), len(b)) {
 			common = append(common, grant)

@@ -19,25 +19,35 @@ import (
 	"syncset/internal/core/userstamp"
 )
 
-// credential is a password or a grant of a user name. The model never sets one twice, so a revoked one must never work again.
+// credential is a password or a grant of a user name. A revoked one must not work until a client that knows of that sets it again.
 type credential struct{ name, value string }
 
 type credentialSet map[credential]bool
+
+// revocation is one removal of a credential by a client.
+type revocation struct {
+	credential
+	number int
+}
+
+// revocationSet is false for a revocation that a later change has cancelled.
+type revocationSet map[revocation]bool
 
 // userSite is a cluster with one index. Its revocations are tracked apart from the records under test.
 type userSite struct {
 	state *cluster.State
 	// revoked has what the site's clients have revoked, and what had been revoked at the sites from which it has copied.
-	revoked credentialSet
+	revoked revocationSet
 	// source is the site that the index follows, or whose tail is pending.
-	source *userSite
+	source       *userSite
+	leadershipID uint64
 }
 
 // userExport is a site's metadata at some time. It stands for a delayed request, a snapshot and a disk image.
 type userExport struct {
 	site    *userSite
 	state   *cluster.State
-	revoked credentialSet
+	revoked revocationSet
 }
 
 type userModel struct {
@@ -49,8 +59,14 @@ type userModel struct {
 	restoredNames map[string]bool
 	// keepsAdministrators keeps each site's user "admin" an administrator, so that no revocation has to wait.
 	keepsAdministrators bool
-	valueCount          int
-	steps               []string
+	// hasFrequentElections lets a record have more authors than it lists, which puts the older lists of grants in doubt.
+	hasFrequentElections bool
+	// addsNoAdministrators avoids the users that a failback at cluster version 5 leaves unchanged.
+	addsNoAdministrators bool
+	// recurringGrants has the grant that clients remove and set again, by the identity of its user.
+	recurringGrants map[string]*protocol.Grant
+	valueCount      int
+	steps           []string
 }
 
 var userSeedCount = flag.Int("user-seeds", 100, "the number of runs of the model of users")
@@ -69,9 +85,9 @@ func (m *userModel) recordStep(format string, arguments ...any) {
 }
 
 func newUserModel(t *testing.T, seed uint64, clusterVersion uint32) *userModel {
-	m := &userModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), restoredNames: map[string]bool{}, steps: []string{fmt.Sprint("seed ", seed)}}
+	m := &userModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), restoredNames: map[string]bool{}, recurringGrants: map[string]*protocol.Grant{}, steps: []string{fmt.Sprint("seed ", seed)}}
 	for _, id := range []string{"east", "west", "north"} {
-		site := &userSite{state: cluster.BuildState(&protocol.StateDelta{ClusterId: id, Version: 1, ClusterVersion: clusterVersion}), revoked: credentialSet{}}
+		site := &userSite{state: cluster.BuildState(&protocol.StateDelta{ClusterId: id, Version: 1, ClusterVersion: clusterVersion}), revoked: revocationSet{}}
 		m.sites = append(m.sites, site)
 		m.putUser(site, &protocol.User{Name: "admin", PasswordHash: m.newPassword(), Grants: access.AllGrants})
 	}
@@ -113,7 +129,10 @@ func countAdministrators(state *cluster.State) int {
 // applyChange also passes the state through its delta or its snapshot, as nodes receive it.
 func (m *userModel) applyChange(site *userSite, change *protocol.Change) {
 	m.t.Helper()
-	next, delta, results := cluster.Apply(site.state, &protocol.Command{Changes: []*protocol.Change{change}})
+	if site.leadershipID == 0 || m.hasFrequentElections && m.random.IntN(3) == 0 {
+		site.leadershipID = m.random.Uint64() | 1
+	}
+	next, delta, results := cluster.Apply(site.state, &protocol.Command{Changes: []*protocol.Change{change}, LeadershipId: site.leadershipID})
 	m.requireTrue(results[0].Error == protocol.AdminError_ADMIN_ERROR_NONE, "%v is refused: %v", change, results[0])
 	if delta == nil || m.random.IntN(8) == 0 {
 		delta = next.BuildSnapshot()
@@ -136,11 +155,37 @@ func (m *userModel) putUser(site *userSite, user *protocol.User) {
 	} else {
 		m.changeUsers(site, &protocol.UserChanges{DeletedNames: []string{user.Name}})
 	}
-	for replaced := range listCredentials(previous) {
-		if !listCredentials(user)[replaced] {
-			site.revoked[replaced] = true
+	credentials, previousCredentials := listCredentials(user), listCredentials(previous)
+	m.valueCount++
+	for replaced := range previousCredentials {
+		if !credentials[replaced] {
+			site.revoked[revocation{replaced, m.valueCount}] = true
 		}
 	}
+	for known := range site.revoked {
+		isImplied := known.name == user.Name && isAdministrator(user) && !strings.HasPrefix(known.value, "password") // admin:* includes every grant.
+		if isImplied || credentials[known.credential] && !previousCredentials[known.credential] {
+			site.revoked[known] = false
+		}
+	}
+}
+
+const recurringGrantPrefix = "recurring-"
+
+// changeGrants returns the grants of user with one more or one less. Half of the changes lead to a list that it may have had.
+func (m *userModel) changeGrants(user *protocol.User) access.Grants {
+	stamp := userstamp.GetStamp(user)
+	identity := fmt.Sprint(user.Name, stamp.CreatorId, stamp.CreationNumber)
+	if m.recurringGrants[identity] == nil {
+		m.recurringGrants[identity] = &protocol.Grant{Role: access.RoleWrite, IndexPattern: recurringGrantPrefix + m.newGrant().IndexPattern}
+	}
+	toggled := []*protocol.Grant{m.recurringGrants[identity], m.recurringGrants[identity], m.newGrant(), user.Grants[m.random.IntN(len(user.Grants))]}[m.random.IntN(4)]
+	if toggled.Role != access.RoleWrite {
+		return user.Grants
+	} else if listCredentials(user)[credential{user.Name, toggled.IndexPattern}] && len(user.Grants) > 1 {
+		return slices.DeleteFunc(slices.Clone(user.Grants), func(grant *protocol.Grant) bool { return proto.Equal(grant, toggled) })
+	}
+	return append(slices.Clone(user.Grants), toggled)
 }
 
 // changeRandomUser makes a change that the API allows.
@@ -152,12 +197,23 @@ func (m *userModel) changeRandomUser(site *userSite) {
 	}
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
 	grants := access.Grants{{Role: access.RoleRead, IndexPattern: "*"}, m.newGrant()}
-	if m.random.IntN(3) == 0 {
+	if m.random.IntN(3) == 0 && !m.addsNoAdministrators {
 		grants = append(grants, access.AllGrants...)
 	}
-	switch choice := m.random.IntN(5); {
+	switch choice := m.random.IntN(12); {
 	case existing == nil:
 		user.PasswordHash, user.Grants = m.newPassword(), grants
+	case choice >= 5 && !isAdministrator(existing):
+		changeCount := []int{1, 1, 1, 2, 2, 3, 8}[m.random.IntN(7)]
+		if m.hasFrequentElections && m.random.IntN(16) == 0 {
+			changeCount = 60
+		}
+		for range changeCount {
+			changed := proto.CloneOf(user)
+			changed.Grants = m.changeGrants(site.state.Users[name])
+			m.putUser(site, changed)
+		}
+		return
 	case choice == 0:
 		user = &protocol.User{Name: name}
 	case choice == 1:
@@ -207,6 +263,7 @@ func (m *userModel) copyUsers(site *userSite, export userExport, maxCommandCount
 		source.FormerSource = index.StandbyMetadata
 	}
 	standby.ExportUsers(export.state, source)
+	site.receiveCancellations(export, maxCommandCount < unlimitedCommandCount)
 	for range maxCommandCount {
 		index := site.state.Indices["scans"]
 		request := standby.UserRequest{Index: index, Source: source, SourceStateVersion: export.state.Version, IsTail: cluster.IsTailPending(index)}
@@ -219,7 +276,7 @@ func (m *userModel) copyUsers(site *userSite, export userExport, maxCommandCount
 		}}}}})
 		if changes == nil && isRecorded {
 			for revoked := range export.revoked {
-				if revoked.name != plan.RetainedName {
+				if _, isKnown := site.revoked[revoked]; !isKnown && revoked.name != plan.RetainedName {
 					site.revoked[revoked] = true
 				}
 			}
@@ -229,6 +286,19 @@ func (m *userModel) copyUsers(site *userSite, export userExport, maxCommandCount
 	}
 	m.requireTrue(maxCommandCount < unlimitedCommandCount, "the copy does not end: %v", plan)
 	return plan
+}
+
+// receiveCancellations also cancels the revocations of a recurring grant that both sites lack, because either may then set it again.
+// With isPartial, the site may or may not receive a revocation, and so may or may not cancel it later.
+func (s *userSite) receiveCancellations(export userExport, isPartial bool) {
+	for _, revocations := range []revocationSet{export.revoked, s.revoked} {
+		for known, isInForce := range revocations {
+			if !isInForce || strings.HasPrefix(known.value, recurringGrantPrefix) && (isPartial && !s.revoked[known] ||
+				!listCredentials(s.state.Users[known.name])[known.credential] && !listCredentials(export.state.Users[known.name])[known.credential]) {
+				s.revoked[known] = false
+			}
+		}
+	}
 }
 
 const unlimitedCommandCount = 20
@@ -256,14 +326,19 @@ func (m *userModel) restoreUsers(site *userSite, export userExport, isRequested 
 			m.restoredNames[saved.Name] = m.restoredNames[saved.Name] || isRequested && userstamp.IsLive(saved)
 		}
 	}
+	site.receiveCancellations(export, true)
 	m.changeUsers(site, changes)
 }
 
 func (m *userModel) checkRevocations() {
 	for _, site := range m.sites {
-		for name, user := range site.state.Users {
-			for accepted := range listCredentials(user) {
-				m.requireTrue(!site.revoked[accepted] || m.restoredNames[name], "%s accepts the revoked %v", site.state.ClusterID, accepted)
+		accepted := credentialSet{}
+		for _, user := range site.state.Users {
+			maps.Copy(accepted, listCredentials(user))
+		}
+		for known, isInForce := range site.revoked {
+			if isInForce && accepted[known.credential] {
+				m.requireTrue(m.restoredNames[known.name], "%s accepts the revoked %v", site.state.ClusterID, known)
 			}
 		}
 	}
@@ -289,6 +364,7 @@ func (m *userModel) runRandomStep() {
 	case choice >= 98:
 		m.recordStep("%s returns to the disk images of version %d", earlier.state.ClusterID, earlier.state.Version)
 		earlier.site.state, earlier.site.revoked, earlier.site.source = earlier.state, maps.Clone(earlier.revoked), nil
+		earlier.site.leadershipID = 0
 		m.setIndex(earlier.site, &protocol.Index{Name: "scans"})
 	}
 }
@@ -298,6 +374,7 @@ func TestModelAcceptsNoCredentialAtASiteThatHasReceivedItsRevocation(t *testing.
 	for seed := range uint64(*userSeedCount) {
 		m := newUserModel(t, seed, []uint32{cluster.VersionStandby, cluster.VersionUserStamps}[seed%2])
 		m.runUpgrade()
+		m.hasFrequentElections = seed%4 < 2
 		for range 200 {
 			m.runRandomStep()
 			m.checkRevocations()
@@ -332,6 +409,7 @@ func (m *userModel) finalizeSite(site *userSite) {
 
 func (m *userModel) requireMirror(site *userSite) {
 	ownAdministrator := site.state.Users["admin"]
+	site.source.leadershipID = 0
 	m.copyUsers(site, site.source.exportUsers(), unlimitedCommandCount)
 	for _, name := range modelUserNames[1:] {
 		m.requireTrue(userstamp.HaveSameAccess(site.state.Users[name], site.source.state.Users[name]), "%s has %v, expected %v",
@@ -365,6 +443,59 @@ func TestModelLosesNoUserInFailoversAndFailbacks(t *testing.T) {
 				}
 			}
 			m.checkRevocations()
+		}
+	}
+}
+
+// Both sites change the same users within the lag, which the steps of runRandomStep rarely do.
+func TestModelKeepsTheRevocationsOfBothSitesInAFailover(t *testing.T) {
+	for seed := range uint64(*userSeedCount) {
+		m := newUserModel(t, seed, cluster.VersionStandby)
+		m.runUpgrade()
+		for range 8 {
+			m.changeRandomUser(m.sites[0])
+		}
+		m.requireMirror(m.sites[1])
+		m.promoteSite(m.sites[1])
+		m.hasFrequentElections = seed%2 == 0
+		for range 12 {
+			m.changeRandomUser(m.sites[m.random.IntN(2)])
+		}
+		m.copyUsers(m.sites[1], m.sites[0].exportUsers(), unlimitedCommandCount)
+		m.checkRevocations()
+		for _, site := range []*userSite{m.sites[0], m.sites[2]} {
+			m.followSite(site, m.sites[1])
+			m.copyUsers(site, m.sites[1].exportUsers(), unlimitedCommandCount)
+			m.checkRevocations()
+		}
+	}
+}
+
+// Each site is finalized before any step of two failovers, or never. An interrupted copy precedes each change.
+func TestModelLosesNoUserWheneverTheSitesAreFinalized(t *testing.T) {
+	for seed := range uint64(*userSeedCount) * 2 {
+		m := newUserModel(t, seed, cluster.VersionStandby)
+		m.keepsAdministrators, m.addsNoAdministrators = true, true
+		primary, next := m.sites[0], m.sites[1]
+		changeUsers := func() {
+			for range m.random.IntN(6) {
+				m.changeRandomUser(primary)
+			}
+		}
+		requireMirror := func() { m.requireMirror(next) }
+		steps := []func(){
+			func() { m.followSite(next, primary) }, requireMirror, changeUsers, requireMirror, changeUsers, func() { m.copyUsers(next, primary.exportUsers(), 1) }, changeUsers, requireMirror,
+			changeUsers, func() { m.promoteSite(next) }, requireMirror, func() { primary, next = next, primary }, changeUsers,
+		}
+		steps = slices.Concat(steps, steps, steps[:4])
+		finalizationSteps := []int{m.random.IntN(len(steps) / 2), m.random.IntN(len(steps) + 1)}
+		for number, runStep := range steps {
+			for i, finalizationStep := range finalizationSteps {
+				if number == finalizationStep {
+					m.finalizeSite(m.sites[(i+int(seed))%2])
+				}
+			}
+			runStep()
 		}
 	}
 }

@@ -131,3 +131,18 @@ func BenchmarkPlanOfOneChange(b *testing.B) {
 		}
 	}
 }
+
+func TestTailRevokesAnUnsentUserThatTheNewSiteHasCreatedAgain(t *testing.T) {
+	m := newUserModel(t, 0, cluster.VersionUserStamps)
+	east, west := m.sites[0], m.sites[1]
+	m.followSite(west, east)
+	m.requireMirror(west)
+	m.putUser(east, buildReader("scanner", "first"))
+	m.promoteSite(west)
+	m.putUser(west, buildReader("scanner", "second"))
+	m.copyUsers(west, east.exportUsers(), unlimitedCommandCount)
+	m.followSite(east, west)
+	m.requireMirror(east)
+	m.putUser(west, &protocol.User{Name: "scanner"})
+	m.requireMirror(east)
+}

@@ -2,14 +2,18 @@ package userstamp
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"syncset/internal/core/protocol"
 )
 
-// maxListedValueCount is how many revoked passwords, and lists of grants, a change leaves listed. RevokedValues.min_change_number
+// A change leaves this many revoked passwords, and authors of revoked lists of grants, listed. RevokedValues.min_change_number
 // covers the older ones, and also revokes a value that another cluster has set concurrently with them.
-const maxListedValueCount = 4
+const (
+	maxListedPasswordCount = 4
+	maxListedAuthorCount   = 16
+)
 
 // Revocations is what has been revoked under one user name. It only grows.
 type Revocations []*protocol.UserRevocations
@@ -31,9 +35,14 @@ func (r Revocations) IsPasswordRevoked(creatorID uint64, password *protocol.Valu
 	return isRevoked(r.findCreator(creatorID).GetPasswords(), password) || password.GetGeneration() < r.getNextPasswordGeneration(password.GetFingerprint())
 }
 
-// AreGrantsRevoked reports whether the list of grants of the user with stamp has been replaced.
+// AreGrantsRevoked reports whether the list of grants of the user with stamp may have been replaced.
 func (r Revocations) AreGrantsRevoked(stamp *protocol.UserStamp) bool {
 	return isRevoked(r.findCreator(stamp.CreatorId).GetGrants(), stamp.Grants)
+}
+
+// AreGrantsReplaced reports whether a cluster has received the list of grants of the user with stamp, and has then replaced it.
+func (r Revocations) AreGrantsReplaced(stamp *protocol.UserStamp) bool {
+	return stamp.Grants.Generation < getNextGeneration(r.findCreator(stamp.CreatorId).GetGrants(), stamp.Grants.Fingerprint)
 }
 
 func isRevoked(revoked *protocol.RevokedValues, value *protocol.ValueStamp) bool {
@@ -56,21 +65,34 @@ func (r Revocations) getNextPasswordGeneration(fingerprint uint64) (generation u
 }
 
 func (r Revocations) stampPassword(creatorID, fingerprint uint64, current []*protocol.ValueStamp) *protocol.ValueStamp {
-	return stampValue(r.findCreator(creatorID).GetPasswords(), current, fingerprint, r.getNextPasswordGeneration(fingerprint))
+	number := getNextChangeNumber(r.findCreator(creatorID).GetPasswords(), current)
+	return cmp.Or(FindValue(current, fingerprint), &protocol.ValueStamp{Fingerprint: fingerprint, ChangeNumber: number, Generation: r.getNextPasswordGeneration(fingerprint)})
 }
 
-// StampGrants returns the element of current that is the stamp of grants, or a new stamp that follows them.
-func (r Revocations) StampGrants(creatorID uint64, grants []*protocol.Grant, current []*protocol.ValueStamp) *protocol.ValueStamp {
+// StampGrants returns the stamp of grants, a list with which author replaces those in replaced. One author's lists follow
+// each other, so the revocation of one covers the earlier ones, and never an equal list that another cluster has set.
+func (r Revocations) StampGrants(creatorID uint64, author Author, grants []*protocol.Grant, replaced []*protocol.ValueStamp) *protocol.ValueStamp {
 	revoked, fingerprint := r.findCreator(creatorID).GetGrants(), computeGrantsFingerprint(grants)
-	return stampValue(revoked, current, fingerprint, getNextGeneration(revoked, fingerprint))
+	if revoked == nil && len(replaced) == 0 {
+		return &protocol.ValueStamp{Fingerprint: fingerprint, ChangeNumber: 1}
+	}
+	number, authorID := getNextChangeNumber(revoked, replaced), author.LeadershipID
+	if authorID == 0 {
+		text := fmt.Appendf(nil, "%s:%d:%d", author.ClusterID, fingerprint, number)
+		for _, value := range replaced {
+			text = fmt.Appendf(text, ":%d:%d", value.Fingerprint, value.Generation)
+		}
+		authorID = computeFingerprint(text)
+	}
+	return &protocol.ValueStamp{Fingerprint: authorID, ChangeNumber: number, Generation: number}
 }
 
-func stampValue(revoked *protocol.RevokedValues, current []*protocol.ValueStamp, fingerprint, generation uint64) *protocol.ValueStamp {
+func getNextChangeNumber(revoked *protocol.RevokedValues, current []*protocol.ValueStamp) uint64 {
 	lastNumber := revoked.GetMinChangeNumber()
 	for _, value := range slices.Concat(current, revoked.GetValues()) {
 		lastNumber = max(lastNumber, value.GetChangeNumber())
 	}
-	return cmp.Or(FindValue(current, fingerprint), &protocol.ValueStamp{Fingerprint: fingerprint, ChangeNumber: lastNumber + 1, Generation: generation})
+	return lastNumber + 1
 }
 
 // RevokeUser returns r with the deletion of the user with stamp.
@@ -83,10 +105,13 @@ func (r Revocations) RevokeUser(stamp *protocol.UserStamp) Revocations {
 
 // RevokeReplaced returns r with those of passwords and grants that stamp no longer has.
 func (r Revocations) RevokeReplaced(stamp *protocol.UserStamp, passwords, grants []*protocol.ValueStamp) Revocations {
-	selectReplaced := func(values []*protocol.ValueStamp, kept ...*protocol.ValueStamp) *protocol.RevokedValues {
-		return &protocol.RevokedValues{Values: slices.DeleteFunc(slices.Clone(values), func(value *protocol.ValueStamp) bool { return FindValue(kept, value.GetFingerprint()) != nil })}
+	selectReplaced := func(values []*protocol.ValueStamp, revokesGenerations bool, kept ...*protocol.ValueStamp) *protocol.RevokedValues {
+		return &protocol.RevokedValues{Values: slices.DeleteFunc(slices.Clone(values), func(value *protocol.ValueStamp) bool {
+			successor := FindValue(kept, value.GetFingerprint())
+			return successor != nil && (!revokesGenerations || successor.Generation <= value.Generation)
+		})}
 	}
-	return r.AddRevocations(Revocations{{CreatorId: stamp.CreatorId, Passwords: selectReplaced(passwords, stamp.Passwords...), Grants: selectReplaced(grants, stamp.Grants)}})
+	return r.AddRevocations(Revocations{{CreatorId: stamp.CreatorId, Passwords: selectReplaced(passwords, false, stamp.Passwords...), Grants: selectReplaced(grants, true, stamp.Grants)}})
 }
 
 // AddRevocations returns the union of r and added, in a form that does not depend on their order.
@@ -128,12 +153,13 @@ func joinRevoked(a, b *protocol.RevokedValues) *protocol.RevokedValues {
 func (r Revocations) compactValues(stamp *protocol.UserStamp) Revocations {
 	entry := r.findCreator(stamp.CreatorId)
 	return r.AddRevocations(Revocations{{
-		CreatorId: stamp.CreatorId, Passwords: computeCompaction(entry.GetPasswords(), stamp.Passwords...), Grants: computeCompaction(entry.GetGrants(), stamp.Grants),
+		CreatorId: stamp.CreatorId, Passwords: computeCompaction(entry.GetPasswords(), maxListedPasswordCount, stamp.Passwords...),
+		Grants: computeCompaction(entry.GetGrants(), maxListedAuthorCount, stamp.Grants),
 	}})
 }
 
-func computeCompaction(revoked *protocol.RevokedValues, kept ...*protocol.ValueStamp) *protocol.RevokedValues {
-	excessCount := len(revoked.GetValues()) - maxListedValueCount
+func computeCompaction(revoked *protocol.RevokedValues, maxListedCount int, kept ...*protocol.ValueStamp) *protocol.RevokedValues {
+	excessCount := len(revoked.GetValues()) - maxListedCount
 	if excessCount <= 0 {
 		return nil
 	}

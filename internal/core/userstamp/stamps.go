@@ -89,11 +89,23 @@ func JoinValues(a, b *protocol.ValueStamp) *protocol.ValueStamp {
 	return &protocol.ValueStamp{Fingerprint: a.GetFingerprint(), ChangeNumber: max(a.GetChangeNumber(), b.GetChangeNumber()), Generation: max(a.GetGeneration(), b.GetGeneration())}
 }
 
-// StampChange returns the record after the cluster with clusterID has replaced previous with the passwords and grants
-// of next. Whatever next lacks is revoked, and a next without a password deletes the user.
+// Author identifies who makes a change. A cluster's id alone would not, because its history forks at a return to disk images.
+type Author struct {
+	ClusterID string
+	// LeadershipID is that of the command that commits the change. If it is zero, the change gets an id of its own.
+	LeadershipID uint64
+}
+
+// StampChange is StampCommittedChange for a change of the cluster with clusterID that a later command will store.
 func StampChange(previous, next *protocol.User, clusterID string) *protocol.User {
+	return StampCommittedChange(previous, next, Author{ClusterID: clusterID})
+}
+
+// StampCommittedChange returns the record after author has replaced previous with the passwords and grants of next.
+// Whatever next lacks is revoked, and a next without a password deletes the user.
+func StampCommittedChange(previous, next *protocol.User, author Author) *protocol.User {
 	revocations := Revocations(previous.GetRevocations())
-	stamp := &protocol.UserStamp{CreatorId: computeFingerprint([]byte(clusterID))}
+	stamp := &protocol.UserStamp{CreatorId: computeFingerprint([]byte(author.ClusterID))}
 	stamp.CreationNumber = revocations.findCreator(stamp.CreatorId).GetMinCreationNumber()
 	var previousPasswords, previousGrants []*protocol.ValueStamp
 	if IsLive(previous) {
@@ -110,7 +122,11 @@ func StampChange(previous, next *protocol.User, clusterID string) *protocol.User
 	for _, hash := range ListHashes(next) {
 		stamp.Passwords = append(stamp.Passwords, revocations.stampPassword(stamp.CreatorId, computeFingerprint(hash), previousPasswords))
 	}
-	stamp.Grants = revocations.StampGrants(stamp.CreatorId, next.Grants, previousGrants)
+	if IsLive(previous) && AreGrantsEqual(previous.Grants, next.Grants) {
+		stamp.Grants = previousGrants[0]
+	} else {
+		stamp.Grants = revocations.StampGrants(stamp.CreatorId, author, next.Grants, previousGrants)
+	}
 	return &protocol.User{
 		Name: next.Name, PasswordHash: next.PasswordHash, OldPasswordHashes: next.OldPasswordHashes, Grants: next.Grants, Stamp: CompactStamp(stamp),
 		Revocations: revocations.RevokeReplaced(stamp, previousPasswords, previousGrants).compactValues(stamp),

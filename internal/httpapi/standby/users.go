@@ -38,10 +38,14 @@ func isCopyRecorded(index *protocol.Index, source *protocol.SourceMetadata, requ
 	stored := index.StandbyMetadata
 	if !stored.GetHasAllUsers() || stored.SourceClusterId != source.ClusterId {
 		return false
-	} else if plan.HasStamps {
-		return stored.HasUserStamps
+	} else if plan.HasStamps && !stored.HasUserStamps {
+		return false
 	}
 	return !slices.ContainsFunc(source.Users, func(user *protocol.User) bool {
+		if plan.HasStamps { // A tail must not take a shadowed user, whose creation needs no other command, for an unsent one.
+			_, isShadowed := slices.BinarySearch(plan.ShadowedNames, user.Name)
+			return isShadowed && min(user.CreationVersion, request.SourceStateVersion) > stored.SourceStateVersion
+		}
 		return min(user.ChangeVersion, request.SourceStateVersion) > stored.SourceStateVersion
 	})
 }
