@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/testutil"
 	"syncset/tests/testcluster"
 )
 
@@ -111,13 +112,52 @@ func TestOneReplicatorMovesAnAliasAmongAllStandbys(t *testing.T) {
 }
 
 func TestUpdateThatChangesNothingKeepsAVersionExternal(t *testing.T) {
+	requireHigherVersionAfterNoop(t, "1767795300000")
+}
+
+func TestStandbyKeepsASmallVersionExternal(t *testing.T) {
+	requireHigherVersionAfterNoop(t, "")
+}
+
+func requireHigherVersionAfterNoop(t *testing.T, versionPrefix string) {
 	f := startStandbyFixture(t, `"number_of_shards":1`)
-	f.source.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/state?version_type=external&version=17677953000003", `{"state":"sorted"}`)
+	f.source.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/state?version_type=external&version="+versionPrefix+"3", `{"state":"sorted"}`)
 	f.replicateUntilEqual()
-	f.source.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_doc/state?version_type=external&version=17677953000009", `{"state":"delivered"}`)
+	f.source.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_doc/state?version_type=external&version="+versionPrefix+"9", `{"state":"delivered"}`)
 	f.requireOutput("is promoted", f.getPromoteArguments())
 	f.target.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_update/state", `{"doc":{"state":"sorted"}}`)
 	recovery := f.getRecoveryArguments()
 	f.requireOutput("1 conflicts", recovery)
 	f.requireOutput("1 imported", []string{"import", joinURLs(f.target), "--index=scans", "--prefer-higher-version", recovery[len(recovery)-1]})
+}
+
+func TestTailAddsAnAliasToAllOfItsIndicesOrToNone(t *testing.T) {
+	f := startStandbyFixture(t, `"number_of_shards":1`)
+	f.source.RequireIndex("next", 1, 0)
+	f.source.RequireIndex("unreplicated", 1, 0)
+	f.replicateUntilEqual()
+	stopReplicator := startKillable(t, exec.Command(testcluster.GetExecutable(t), f.getReplicateArguments("--index=next")...))
+	waitForText(t, "caught_up", func() string { return f.getTargetValue("/_syncset/standby/next", "shards.0.state") })
+	stopReplicator()
+	f.requireOutput("is promoted", f.getPromoteArguments())
+	f.requireOutput("is promoted", f.getPromoteArguments("--index=next"))
+	f.source.RequireStatus(http.StatusOK, http.MethodPost, "/_aliases", `{"actions":[{"add":{"index":"scans","aliases":["current","partial"]}},
+		{"add":{"index":"next","alias":"current","is_write_index":true}},{"add":{"index":"unreplicated","alias":"partial"}}]}`)
+	f.requireOutput("its index [unreplicated] has no copy", f.getRecoveryArguments())
+	f.requireTargetValue("/_alias", "[scans.aliases.@keys,next.aliases.current.is_write_index]", `[["current"],true]`)
+}
+
+func TestTailStaysPendingIfDocumentsHaveExpiredBeforeItRaisesTheRetention(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f := startStandbyFixture(t, `"number_of_shards":1`)
+	f.source.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention":"10s"}`)
+	f.replicateUntilEqual()
+	f.source.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention":"30d"}`)
+	f.requireOutput("is promoted", f.getPromoteArguments())
+	writeIDs(f.target, "expiring")
+	waitForText(t, "0", func() string { return f.getTargetValue("/scans/_count", "count") })
+	for range 2 {
+		requireCommandError(t, "has raised the retention", f.getRecoveryArguments()...)
+	}
+	f.requireTargetValue("/_syncset/standby/scans", "tail", "pending")
 }

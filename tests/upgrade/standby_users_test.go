@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"syncset/internal/auth"
@@ -104,5 +105,28 @@ func TestUsersAreReplicatedWhileTheSitesAreUpgradedOneByOne(t *testing.T) {
 				site.waitForLoginStatus(t, "rotated", passwords["rotated"], http.StatusOK)
 			}
 		})
+	}
+}
+
+func TestTailOfAFinalizedSourceReachesASiteOfThePreviousRelease(t *testing.T) {
+	previous, latest := buildReleases(t)
+	east, west := startSecureSite(t, latest), startSecureSite(t, previous)
+	east.RequireIndex("scans", 1, 0)
+	east.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/replicated?version=5&version_type=external", "{}")
+	replicator := startUserReplicator(t, latest, east, west)
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		response, err := west.RequireClient().Send(ctx, http.MethodPost, "/_syncset/standby/scans/_promote", nil)
+		if err != nil {
+			return err
+		}
+		return response.CheckStatus()
+	})
+	replicator.Kill()
+	east.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/unsent?version=5&version_type=external", "{}")
+	output, err := testcluster.RunCommand(t, slices.Concat([]string{
+		"replicate", "--recover-tail", "--index=scans", "--from", east.GetNodes()[0].URL, "--to", west.GetNodes()[0].URL, "--conflict-file", filepath.Join(t.TempDir(), "conflicts.jsonl"),
+	}, east.listLoginFlags("--from-"), west.listLoginFlags("--to-"))...)
+	if err != nil || !strings.Contains(output, "1 applied") {
+		t.Errorf("the recovery prints %q with the error %v, expected 1 applied", output, err)
 	}
 }

@@ -31,3 +31,17 @@ func NewVersionFlags(version uint64, isExternal bool) VersionFlags {
 func (d *Document) HasExternalVersion() bool {
 	return (d.Version >= MinTimestampVersion) != (d.VersionFlags&VersionTypeInverted != 0)
 }
+
+// SetCopiedVersionFlags gives a change of a standby's page the flags that its record has at the source. They are the
+// SeqNo of an IfPosition without a term, which release 0.5.0 ignores.
+func (w *Write) SetCopiedVersionFlags(flags VersionFlags) {
+	w.IfPosition = Position{SeqNo: uint64(flags)}
+}
+
+// GetCopiedVersionFlags returns zero for any write but such a change.
+func (w *Write) GetCopiedVersionFlags() VersionFlags {
+	if w.Condition != ConditionForce || w.IfPosition.Term != 0 {
+		return 0
+	}
+	return VersionFlags(w.IfPosition.SeqNo % uint64(VersionFlagLimit))
+}

@@ -18,10 +18,10 @@ func ComputeVersionFlags(write *protocol.Write, current *protocol.Document, vers
 		isExternal = write.HasMergeOption(protocol.MergeHasExternalVersion)
 	case write.Action == protocol.ActionUpdate && version == current.Version: // An update that changes nothing can be logged.
 		isExternal = current.HasExternalVersion()
-	case write.Condition == protocol.ConditionForce: // Pages and imports also force the internal versions of another index.
+	case write.Condition == protocol.ConditionForce: // Pages and imports also force internal versions. A page has the flags that correct this.
 		isExternal = version >= protocol.MinTimestampVersion
 	}
-	flags := protocol.NewVersionFlags(version, isExternal) | current.VersionFlags&protocol.VersionWasLowered
+	flags := protocol.NewVersionFlags(version, isExternal) | write.GetCopiedVersionFlags() | current.VersionFlags&protocol.VersionWasLowered
 	if version < current.Version {
 		flags |= protocol.VersionWasLowered
 	}

@@ -87,7 +87,10 @@ func (r *UserRequest) adoptStamps(state *cluster.State) (records []*protocol.Use
 		if offered.Stamp == nil && own.GetStamp() == nil || !userstamp.HaveSameAccess(own, offered) || own.Stamp != nil && own.SourceClusterId != r.Source.ClusterId {
 			continue
 		}
-		record, _ := usermerge.MergeRecords(own, offered, usermerge.PreferOffered)
+		if userstamp.AreStampsEqual(userstamp.GetStamp(own), userstamp.GetStamp(offered)) {
+			continue
+		}
+		record, _ := usermerge.MergeRecords(omitRevokedGrants(own), offered, usermerge.PreferOffered)
 		record.SourceClusterId, record.SourceStateVersion = own.SourceClusterId, own.SourceStateVersion
 		if userstamp.HaveSameAccess(own, record) && !isSameRecord(own, record) {
 			records = append(records, record)
@@ -96,17 +99,23 @@ func (r *UserRequest) adoptStamps(state *cluster.State) (records []*protocol.Use
 	return records
 }
 
-// selectRevocations returns offered as a tombstone. It omits the revoked lists of grants if own is the same user, because
-// the stamp of own may be derived from a list that the source has set again. planVersion5Changes has merged the grants.
+// selectRevocations returns offered as a tombstone. If own is the same user, planVersion5Changes has merged their grants.
 func selectRevocations(own, offered *protocol.User) *protocol.User {
 	tombstone := &protocol.User{Name: offered.GetName(), Revocations: offered.GetRevocations()}
 	if isSameUser(own, offered) {
-		tombstone = proto.CloneOf(tombstone)
-		for _, entry := range tombstone.Revocations {
-			entry.Grants = nil
-		}
+		return omitRevokedGrants(tombstone)
 	}
 	return tombstone
+}
+
+// omitRevokedGrants prepares record for a merge with a user whose grants were copied or set at version 5. That user's
+// stamp is derived from the list, and can equal that of a first list which record has revoked.
+func omitRevokedGrants(record *protocol.User) *protocol.User {
+	record = proto.CloneOf(record)
+	for _, entry := range record.Revocations {
+		entry.Grants = nil
+	}
+	return record
 }
 
 // buildVersion5Record returns the record that replaces own with user. It has a stamp only if own has one, because the
@@ -114,7 +123,7 @@ func selectRevocations(own, offered *protocol.User) *protocol.User {
 func buildVersion5Record(own, user *protocol.User, clusterID string) *protocol.User {
 	record := &protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes, Grants: user.Grants}
 	if len(own.GetRevocations()) > 0 {
-		accepted, _ := usermerge.MergeRecords(&protocol.User{Revocations: own.Revocations}, user, usermerge.PreferOffered)
+		accepted, _ := usermerge.MergeRecords(omitRevokedGrants(&protocol.User{Revocations: own.Revocations}), user, usermerge.PreferOffered)
 		if !slices.EqualFunc(userstamp.ListHashes(own), userstamp.ListHashes(user), slices.Equal) {
 			record.PasswordHash, record.OldPasswordHashes, record.Grants = accepted.PasswordHash, accepted.OldPasswordHashes, accepted.Grants
 		}

@@ -63,6 +63,10 @@ type userModel struct {
 	hasFrequentElections bool
 	// addsNoAdministrators avoids the users that a failback at cluster version 5 leaves unchanged.
 	addsNoAdministrators bool
+	// relayedRevocations have reached a site that does not store their user, and so not the new list of grants. They
+	// remove none of keptGrants, which a client has carried over into another list, from a concurrent list.
+	relayedRevocations revocationSet
+	keptGrants         credentialSet
 	// recurringGrants has the grant that clients remove and set again, by the identity of its user.
 	recurringGrants map[string]*protocol.Grant
 	valueCount      int
@@ -86,6 +90,7 @@ func (m *userModel) recordStep(format string, arguments ...any) {
 
 func newUserModel(t *testing.T, seed uint64, clusterVersion uint32) *userModel {
 	m := &userModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), restoredNames: map[string]bool{}, recurringGrants: map[string]*protocol.Grant{}, steps: []string{fmt.Sprint("seed ", seed)}}
+	m.relayedRevocations, m.keptGrants = revocationSet{}, credentialSet{}
 	for _, id := range []string{"east", "west", "north"} {
 		site := &userSite{state: cluster.BuildState(&protocol.StateDelta{ClusterId: id, Version: 1, ClusterVersion: clusterVersion}), revoked: revocationSet{}}
 		m.sites = append(m.sites, site)
@@ -211,6 +216,7 @@ func (m *userModel) changeRandomUser(site *userSite) {
 		for range changeCount {
 			changed := proto.CloneOf(user)
 			changed.Grants = m.changeGrants(site.state.Users[name])
+			maps.Copy(m.keptGrants, listCredentials(&protocol.User{Name: name, Grants: changed.Grants}))
 			m.putUser(site, changed)
 		}
 		return
@@ -277,6 +283,10 @@ func (m *userModel) copyUsers(site *userSite, export userExport, maxCommandCount
 		if changes == nil && isRecorded {
 			for revoked := range export.revoked {
 				if _, isKnown := site.revoked[revoked]; !isKnown && revoked.name != plan.RetainedName {
+					own, offered := site.state.Users[revoked.name], export.state.Users[revoked.name]
+					if offered != nil && (own == nil || userstamp.GetCreatorID(own) != userstamp.GetCreatorID(offered)) {
+						m.relayedRevocations[revoked] = true
+					}
 					site.revoked[revoked] = true
 				}
 			}
@@ -338,7 +348,7 @@ func (m *userModel) checkRevocations() {
 		}
 		for known, isInForce := range site.revoked {
 			if isInForce && accepted[known.credential] {
-				m.requireTrue(m.restoredNames[known.name], "%s accepts the revoked %v", site.state.ClusterID, known)
+				m.requireTrue(m.restoredNames[known.name] || m.relayedRevocations[known] && m.keptGrants[known.credential], "%s accepts the revoked %v", site.state.ClusterID, known)
 			}
 		}
 	}

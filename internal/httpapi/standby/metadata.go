@@ -115,11 +115,10 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		return err
 	}
 	checkMode, planChange := func(index *protocol.Index) error { return h.admitPages(call, index) }, planReplication
-	var unmergedChanges []string
+	response := map[string]any{}
 	if request.IsTail {
 		checkMode, planChange = checkTailPending, planTail
-		var err error
-		if unmergedChanges, err = h.mergeDefinition(call, request.IndexUUID, source); err != nil {
+		if err := h.mergeDefinition(call, request.IndexUUID, source, response); err != nil {
 			return err
 		}
 	}
@@ -144,11 +143,8 @@ func (h *handlers) handlePutMetadata(call *rest.Call) error {
 		report.addPlan(plan.users)
 		if change == nil {
 			h.catalog.FenceAliases(slices.Concat(index.UnfencedAliases, catalog.ListAliasNames(index.Aliases)), call.GetDeadline()) // A promotion confirms them in any case.
-			response := map[string]any{"acknowledged": plan.aliasError == nil, "has_lost_source_state": index.StandbyMetadata.GetHasLostSourceState()}
+			response["acknowledged"], response["has_lost_source_state"] = plan.aliasError == nil, index.StandbyMetadata.GetHasLostSourceState()
 			report.addToResponse(response)
-			if unmergedChanges != nil {
-				response["unmerged_changes"] = unmergedChanges
-			}
 			if plan.aliasError != nil {
 				response["alias_error"] = plan.aliasError.Error()
 			}

@@ -71,13 +71,15 @@ type definitionMerge struct {
 	source *protocol.SourceMetadata
 	// next is the index with the merged changes.
 	next *protocol.Index
+	// aliasReplacements are the indices that get new aliases, by name.
+	aliasReplacements map[string]*protocol.Index
 	// unmergedChanges describe the others for the operator.
 	unmergedChanges []string
 }
 
 // planDefinitionMerge returns the next command, or nil once index has every change that it can take.
 func planDefinitionMerge(state *cluster.State, index *protocol.Index, source *protocol.SourceMetadata) (_ *protocol.AdminRequest, unmergedChanges []string) {
-	m := definitionMerge{state: state, source: source, next: proto.CloneOf(index)}
+	m := definitionMerge{state: state, source: source, next: proto.CloneOf(index), aliasReplacements: map[string]*protocol.Index{}}
 	current, offered := listIndexParts(index), listDefinitionParts(source.Settings, source.Mappings, source.Aliases)
 	shared, promotion := index.StandbyPromotion.SharedDefinitionHashes, m.next.StandbyPromotion
 	names := slices.Concat(slices.Collect(maps.Keys(current)), slices.Collect(maps.Keys(offered)), slices.Collect(maps.Keys(shared)))
@@ -87,6 +89,9 @@ func planDefinitionMerge(state *cluster.State, index *protocol.Index, source *pr
 		case shared != nil && offered.hashPart(name) == shared[name]:
 		case current[name] == offered[name] && shared != nil: // A repeated recovery must not undo a later change.
 			promotion.SharedDefinitionHashes[name] = offered.hashPart(name)
+			if name == catalog.SettingRetention && mayHaveExpiredDocuments(index) {
+				promotion.HasExpiredRetainedDocuments = true
+			}
 		case current[name] == offered[name]:
 		case shared != nil && current.hashPart(name) != shared[name]:
 			err = errors.New("both sites have changed it")
@@ -101,6 +106,12 @@ func planDefinitionMerge(state *cluster.State, index *protocol.Index, source *pr
 		}
 	}
 	return m.buildRequest(index), m.unmergedChanges
+}
+
+// mayHaveExpiredDocuments reports whether a document can have been due when the retention of index was last raised.
+// Only a restored one has a stamp from before the start of the retention clock.
+func mayHaveExpiredDocuments(index *protocol.Index) bool {
+	return index.ExpiryWatermarkNs != nil && (*index.ExpiryWatermarkNs >= 0 || index.Origin != nil)
 }
 
 // mergePart gives m.next the source's value of the part with name, or returns why that is unsafe.
@@ -143,18 +154,45 @@ func hasAllFields(mappings, earlier gjson.Result) bool {
 	return true
 }
 
-// addAlias takes only a new name. Moving or removing an alias would redirect the clients that this site serves.
+// addAlias takes only a new name. Moving or removing an alias would redirect the clients that this site serves. All of its
+// replicated indices get it in one change, because some of them would give wrong answers, and take another one's writes.
 func (m *definitionMerge) addAlias(alias *protocol.Alias) error {
 	if len(m.state.ListAliasIndices(alias.Name)) > 0 {
 		return errors.New("clients of this site may use the alias")
 	}
-	next := proto.CloneOf(m.next)
-	next.Aliases = catalog.PutAlias(next.Aliases, alias)
-	err := catalog.CheckAliases(m.state, next)
+	replacements := maps.Clone(m.aliasReplacements)
+	others := slices.DeleteFunc(slices.Clone(m.source.AliasIndices), func(other *protocol.Index) bool { return other.GetName() == m.next.Name })
+	if len(m.source.AliasIndices) == 0 && len(m.listReplicatedIndices()) > 1 {
+		return errors.New("the old site runs release 0.5.0, which does not report the alias's other indices")
+	}
+	for _, offered := range append(others, &protocol.Index{Name: m.next.Name, Aliases: []*protocol.Alias{alias}}) {
+		added, index := offered.FindAlias(alias.Name), m.state.GetOpenIndex(offered.GetName())
+		switch {
+		case added == nil:
+			continue
+		case offered.Name != m.next.Name && !slices.Contains(m.listReplicatedIndices(), offered.Name):
+			return fmt.Errorf("its index [%s] has no copy at this site", offered.Name)
+		case index.GetStandbyPromotion().GetSharedDefinitionHashes()[getAliasPartName(alias.Name)] != 0:
+			return fmt.Errorf("this site has removed it from index [%s]", offered.Name)
+		}
+		index = cmp.Or(replacements[offered.Name], index)
+		replacements[offered.Name] = &protocol.Index{Name: offered.Name, Uuid: index.GetUuid(), Aliases: catalog.PutAlias(slices.Clone(index.GetAliases()), added)}
+	}
+	err := catalog.CheckAliases(m.state, slices.Collect(maps.Values(replacements))...)
 	if err == nil {
-		m.next.Aliases = next.Aliases
+		m.aliasReplacements = replacements
 	}
 	return err
+}
+
+// listReplicatedIndices returns the names of the indices that follow the source, or have followed it.
+func (m *definitionMerge) listReplicatedIndices() (names []string) {
+	for name, index := range m.state.Indices {
+		if index.Deletion == nil && index.StandbyMetadata.GetSourceClusterId() == m.source.ClusterId {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (m *definitionMerge) buildRequest(index *protocol.Index) *protocol.AdminRequest {
@@ -162,8 +200,11 @@ func (m *definitionMerge) buildRequest(index *protocol.Index) *protocol.AdminReq
 	case !proto.Equal(m.next.Settings, index.Settings):
 		update := &protocol.Index{Uuid: index.Uuid, Settings: m.next.Settings}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: update}, ExpectedSettings: index.Settings}
-	case len(m.next.Aliases) != len(index.Aliases):
-		change := &protocol.AliasChange{Indices: []*protocol.Index{{Uuid: index.Uuid, Aliases: m.next.Aliases}}, BaseStateVersion: m.state.Version}
+	case len(m.aliasReplacements) > 0:
+		change := &protocol.AliasChange{BaseStateVersion: m.state.Version}
+		for _, next := range m.aliasReplacements {
+			change.Indices = append(change.Indices, &protocol.Index{Uuid: next.Uuid, Aliases: next.Aliases})
+		}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}
 	case !proto.Equal(m.next.StandbyPromotion, index.StandbyPromotion):
 		change := &protocol.StandbyPromotionChange{IndexUuid: index.Uuid, Expected: index.StandbyPromotion, Replacement: m.next.StandbyPromotion}
@@ -173,12 +214,12 @@ func (m *definitionMerge) buildRequest(index *protocol.Index) *protocol.AdminReq
 	}
 }
 
-// mergeDefinition applies the old site's unsent changes of the settings, mappings and aliases, and describes those that it cannot apply.
-func (h *handlers) mergeDefinition(call *rest.Call, indexUUID string, source *protocol.SourceMetadata) (unmergedChanges []string, err error) {
-	for {
+// mergeDefinition applies the old site's unsent changes of the settings, mappings and aliases, and adds to response what it cannot recover.
+func (h *handlers) mergeDefinition(call *rest.Call, indexUUID string, source *protocol.SourceMetadata, response map[string]any) error {
+	for hasRaisedRetention := false; ; {
 		index, err := h.findWritableIndex(call, indexUUID, checkTailPending)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		state := h.catalog.GetState()
 		if state.Indices[index.Name] != index { // BaseStateVersion must be that of the aliases.
@@ -186,10 +227,18 @@ func (h *handlers) mergeDefinition(call *rest.Call, indexUUID string, source *pr
 		}
 		request, unmergedChanges := planDefinitionMerge(state, index, source)
 		if request == nil {
-			return unmergedChanges, nil
+			if unmergedChanges != nil {
+				response["unmerged_changes"] = unmergedChanges
+			}
+			// An index that was promoted before cluster version 6 cannot record that.
+			if index.StandbyPromotion.HasExpiredRetainedDocuments || hasRaisedRetention && mayHaveExpiredDocuments(index) {
+				response["has_expired_retained_documents"] = true
+			}
+			return nil
 		}
+		hasRaisedRetention = hasRaisedRetention || request.GetUpdateIndex() != nil && cluster.HasShorterRetention(index, request.GetUpdateIndex())
 		if err := h.catalog.SendChange(call, request); err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
-			return nil, err
+			return err
 		}
 	}
 }
