@@ -4,6 +4,6 @@
 
 **Cause.** The two creations were different users, and the deletion revoked one.
 
-**Fix.** The tail revokes and names a user whose creation was unsent, if the promoted site has a namesake. A standby records each copy that shadows a new user, so that one does not count as unsent.
+**Fix.** The tail revokes and names a user whose creation was unsent, if the promoted site has created a namesake since the promotion. A first version took any namesake, which `TestFailbackOfAnotherIndexRevokesAnAdministratorAndKeepsANamesake` refused. A standby records each copy that shadows a new user, so that one does not count as unsent.
 
 **Test.** `TestTailRevokesAnUnsentUserThatTheNewSiteHasCreatedAgain`.

@@ -6,4 +6,4 @@
 
 **Fix.** One entry covers all lists of a leadership. A list that only the change number revokes is in doubt, so the merge intersects it.
 
-**Test.** `TestModelKeepsTheRevocationsOfBothSitesInAFailover` failed without the fix, and has a mutation for it.
+**Test.** `TestModelKeepsTheRevocationsOfBothSitesInAFailover` failed without the fix. `TestModelIntersectsAListThatIsTooOldToBeListed` detects a mutation of the rule.

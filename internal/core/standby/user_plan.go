@@ -80,7 +80,7 @@ func (r *UserRequest) mergeUsers(state *cluster.State, includesUsers bool) UserP
 			offered = selectRevocations(own, offered)
 		}
 		record, hasConflict := usermerge.MergeRecords(own, offered, preference)
-		if r.IsTail && userstamp.IsLive(record) && userstamp.IsLive(offered) && !isSameUser(record, offered) {
+		if r.IsTail && userstamp.IsLive(record) && userstamp.IsLive(offered) && !isSameUser(record, offered) && r.isCreatedAfterPromotion(state, own) {
 			record, hasConflict = r.revokeUnsentNamesake(state, offered, record)
 		}
 		isExcluded := r.IsTail && own != nil && !userstamp.IsLive(own) && userstamp.IsLive(record) && state.HasUserTombstone(own.Name)
@@ -145,6 +145,16 @@ func (r *UserRequest) excludeUser(state *cluster.State, offered, record *protoco
 func (r *UserRequest) isCreationUnsent(state *cluster.State, offered *protocol.User) bool {
 	commonVersion, _ := FindCommonVersion(FindCopiedMetadata(state, r.Index, r.Source.ClusterId), r.Source, r.SourceStateVersion)
 	return offered.CreationVersion > commonVersion
+}
+
+// isCreatedAfterPromotion reports whether own is newer than the promotion of any index whose tail the source has.
+func (r *UserRequest) isCreatedAfterPromotion(state *cluster.State, own *protocol.User) bool {
+	for _, index := range state.Indices {
+		if cluster.IsTailPending(index) && index.StandbyMetadata.GetSourceClusterId() == r.Source.ClusterId && own.GetCreationVersion() > index.StandbyPromotion.StateVersion {
+			return true
+		}
+	}
+	return false
 }
 
 // revokeUnsentNamesake returns record with the deletion of offered, another user of its name, if the creation of that was unsent.

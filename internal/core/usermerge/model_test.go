@@ -253,7 +253,7 @@ func (m *userModel) followSite(site, source *userSite) {
 func (m *userModel) promoteSite(site *userSite) {
 	m.recordStep("%s is promoted", site.state.ClusterID)
 	index := proto.CloneOf(site.state.Indices["scans"])
-	index.Settings.OtherSettings, index.StandbyPromotion = nil, &protocol.StandbyPromotion{Phase: protocol.StandbyPromotion_TAIL_PENDING}
+	index.Settings.OtherSettings, index.StandbyPromotion = nil, &protocol.StandbyPromotion{Phase: protocol.StandbyPromotion_TAIL_PENDING, StateVersion: site.state.Version}
 	m.setIndex(site, index)
 }
 

@@ -146,3 +146,22 @@ func TestTailRevokesAnUnsentUserThatTheNewSiteHasCreatedAgain(t *testing.T) {
 	m.putUser(west, &protocol.User{Name: "scanner"})
 	m.requireMirror(east)
 }
+
+// Random runs rarely have a revocation beside more leaderships than a record lists.
+func TestModelIntersectsAListThatIsTooOldToBeListed(t *testing.T) {
+	m := newUserModel(t, 0, cluster.VersionUserStamps)
+	east, west := m.sites[0], m.sites[1]
+	user := buildReader("scanner", "first")
+	user.Grants = append(user.Grants, m.newGrant())
+	m.putUser(east, user)
+	m.followSite(west, east)
+	m.requireMirror(west)
+	m.putUser(east, buildReader("scanner", "first"))
+	m.promoteSite(west)
+	for range 40 {
+		west.leadershipID = 0
+		m.putUser(west, &protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, Grants: append(slices.Clone(user.Grants), m.newGrant())})
+	}
+	m.copyUsers(west, east.exportUsers(), unlimitedCommandCount)
+	m.checkRevocations()
+}

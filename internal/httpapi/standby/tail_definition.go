@@ -60,7 +60,7 @@ func (p definitionParts) hashParts() map[string]uint64 {
 func newPendingTail(state *cluster.State, index *protocol.Index) *protocol.StandbyPromotion {
 	promotion := &protocol.StandbyPromotion{Phase: protocol.StandbyPromotion_TAIL_PENDING}
 	if state.HasVersion(cluster.VersionSharedDefinition) {
-		promotion.SharedDefinitionHashes = listIndexParts(index).hashParts()
+		promotion.SharedDefinitionHashes, promotion.StateVersion = listIndexParts(index).hashParts(), state.Version
 	}
 	return promotion
 }
