@@ -113,6 +113,7 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 		report.PreviousLoad, previousLoad = previousLoad, cmp.Or(report.Load, previousLoad)
 		report.DeletionDelaySeconds = uint32(math.Ceil(replication.GetLivenessCheckDelay(s.options.FailureTimeout).Seconds()))
 		report.CopySizes, report.AvailableSize = s.space.ListIncomingCopies()
+		report.UnindexedCopyIds = s.listUnindexedCopies(report.CopySizes)
 		copies := s.engine.ListCopies()
 		for copyID := range copies {
 			s.discardUnneededTables(s.states.GetState(), copyID)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -63,6 +64,26 @@ func (s *storage) getDefinitions(shard protocol.ShardID) (_ postings.Definitions
 		}
 	}
 	return nil, true
+}
+
+// listUnindexedCopies returns the copies that lack postings, or may: the tables of an incoming copy can have those of another
+// release, and without a current state the definitions are unknown.
+func (s *storage) listUnindexedCopies(incomingSizes map[protocol.CopyID]int64) (copyIDs []protocol.CopyID) {
+	state := s.states.GetState()
+	if state == nil {
+		return slices.Collect(maps.Keys(s.engine.ListCopies()))
+	}
+	for copyID := range incomingSizes {
+		if definitions, _ := s.getDefinitions(findShardOfCopy(state, copyID).GetId()); len(definitions) > 0 {
+			copyIDs = append(copyIDs, copyID)
+		}
+	}
+	for copyID := range s.engine.ListCopies() {
+		if _, unindexedSize := s.engine.GetUnindexedSize(copyID); unindexedSize > 0 {
+			copyIDs = append(copyIDs, copyID)
+		}
+	}
+	return copyIDs
 }
 
 // signalDefinitionChanges lets the engine add and remove postings.

@@ -40,6 +40,8 @@ type options struct {
 	maxLookupLength     int
 	keepsUnsyncedPrefix bool
 	reportsDiskStalls   bool
+	// postingsReportInterval is zero unless the nodes report copies without postings.
+	postingsReportInterval time.Duration
 
 	burstInterval  time.Duration
 	maxBurstLength int

@@ -151,6 +151,7 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	runAnotherCluster(logCopySeedInterval, drawLogCopyOptions)
 	runAnotherCluster(substitutionSeedInterval, drawSubstitutionOptions)
 	runAnotherCluster(twoRackSeedInterval, drawTwoRackOptions)
+	runAnotherCluster(postingsSeedInterval, drawPostingsOptions)
 	return eventCounts, err
 }
 
@@ -175,6 +176,9 @@ func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]in
 		}
 		if seed%fenceSeedInterval == 0 && o.fork == forkNone {
 			w.runFenceChanges()
+		}
+		if o.postingsReportInterval > 0 {
+			w.runPostingsReports()
 		}
 		w.runFaults()
 		w.runFor(w.options.faultPeriod)

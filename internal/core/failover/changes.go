@@ -44,6 +44,11 @@ func (l *Leader) queueRestoration(node protocol.NodeID, restoration *protocol.Re
 
 func (l *Leader) handleDiskReport(node protocol.NodeID, report *protocol.DiskReport) {
 	l.planner.SetDiskReport(node, report)
+	if l.planner.SetUnindexedCopies(node, report.UnindexedCopyIds) {
+		for id := range l.planner.IterateShardsOnNode(node) {
+			l.dirtyShards[id] = true // A drain may wait for these postings.
+		}
+	}
 	var fullNodeIDs []protocol.NodeID
 	for _, monitor := range l.detector.ListNodes() {
 		if monitor.Status.IsUp && monitor.Health.GetIsDiskFull() {

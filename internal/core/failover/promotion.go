@@ -73,8 +73,8 @@ func (p *promoter) shouldPromote(shard *protocol.Shard) bool {
 	if limit == detector.RankEligible {
 		return false
 	}
-	if limit == detector.RankSlow {
-		return p.chooseSuccessor(shard) != nil // A slow primary works, so its shard is never sealed.
+	if limit == detector.RankSlow || limit == detector.RankDraining && p.planner.HasMemberAwaitingPostings(shard) {
+		return p.chooseSuccessor(shard) != nil // Such a primary works, so its shard is never sealed.
 	}
 	members := p.listSealableMembers(shard)
 	for _, member := range members {
@@ -112,6 +112,7 @@ func (p *promoter) chooseSuccessor(shard *protocol.Shard) *protocol.Copy {
 	}
 	candidates := slices.DeleteFunc(p.listSealableMembers(shard), func(member *protocol.Copy) bool {
 		return !p.state.IsCopyStarted(member) || p.detector.GetNode(member.NodeId).Status.Rank >= limit ||
+			limit == detector.RankDraining && p.planner.AwaitsPostings(shard, member) ||
 			limit == detector.RankSlow && !p.planner.HasRoomForPrimary(shard.Id, member.NodeId)
 	})
 	if len(candidates) == 0 {
@@ -120,6 +121,7 @@ func (p *promoter) chooseSuccessor(shard *protocol.Shard) *protocol.Copy {
 	return slices.MinFunc(candidates, func(a, b *protocol.Copy) int {
 		return cmp.Or(
 			cmp.Compare(p.detector.GetNode(a.NodeId).Status.Rank, p.detector.GetNode(b.NodeId).Status.Rank),
+			p.planner.ComparePostings(shard.Id, a, b),
 			p.planner.ComparePrimaryLoads(shard.Id, a.NodeId, b.NodeId),
 		)
 	})
@@ -269,6 +271,7 @@ func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.Se
 		return cmp.Or(
 			cmp.Compare(p.detector.GetNode(getNode(a)).Status.Rank, p.detector.GetNode(getNode(b)).Status.Rank),
 			cmp.Compare(getPriority(a), getPriority(b)),
+			p.planner.ComparePostings(shard.Id, shard.FindSealableCopy(a.CopyId), shard.FindSealableCopy(b.CopyId)),
 			b.GetPosition().Compare(a.GetPosition()),
 			p.planner.ComparePrimaryLoads(shard.Id, getNode(a), getNode(b)),
 		)

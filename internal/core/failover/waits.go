@@ -80,12 +80,23 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 		return fmt.Sprintf("%d of %d copies are in sync; %s", startedCount, shard.TargetCopyCount, r.describeRepair(shard))
 	}
 	if draining := r.listNodeNames(shard.InSync, func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsDraining }); draining != "" {
-		return fmt.Sprintf("has to move off %s; %s", draining, r.describeRepair(shard))
+		return fmt.Sprintf("has to move off %s; %s", draining, cmp.Or(r.describeAwaitedPostings(shard), r.describeRepair(shard)))
 	}
 	if reason := r.describeCatchUp(shard); reason != "" {
 		return "moves a copy; " + reason
 	}
 	return ""
+}
+
+// describeAwaitedPostings returns "" unless the primary's node is draining, and builds of postings delay its handoff.
+func (r *waitReporter) describeAwaitedPostings(shard *protocol.Shard) string {
+	names := r.listNodeNames(shard.InSync, func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
+		return r.planner.AwaitsPostings(shard, member)
+	})
+	if names == "" || !r.state.FindPrimaryNode(shard).GetIsDraining() {
+		return ""
+	}
+	return "its primary waits for " + names + " to build the secondary indexes"
 }
 
 // isBlockedByRackInvariant requires min_in_sync_copies members that are not failed.

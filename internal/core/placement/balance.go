@@ -230,7 +230,7 @@ func (p *Planner) canSucceedPrimary(shard *protocol.Shard, member *protocol.Copy
 		node.condition.IsSlow && node.condition.IsHealthy && !node.condition.HasFailedRecently &&
 			entry.primary != nil && p.isAbovePrimaryLimit(entry.index, entry.primary, 0)
 	return member.Id != shard.PrimaryCopyId && p.state.IsCopyStarted(member) && isEligible && !node.record.IsDraining &&
-		!p.state.IsCopySubstituted(shard, member.NodeId)
+		!p.state.IsCopySubstituted(shard, member.NodeId) && !p.AwaitsPostings(shard, member)
 }
 
 // findHandoffTarget returns the started replica whose node leads the fewest shards, or nil. A node in a backoff is the
@@ -245,6 +245,7 @@ func (p *Planner) findHandoffTarget(shard *protocol.Shard) *protocol.Copy {
 		}
 		if best == nil || cmp.Or(
 			compareBools(node.isInBackoff(), p.nodes[best.NodeId].isInBackoff()),
+			p.ComparePostings(shard.Id, member, best),
 			p.ComparePrimaryLoads(shard.Id, member.NodeId, best.NodeId),
 		) < 0 {
 			best = member

@@ -28,6 +28,8 @@ type nodeEntry struct {
 	disk           *protocol.DiskReport
 	hasRefusedCopy bool
 	release        spaceRelease
+	// unindexedCopies lack postings. It is nil from each failure or restart of the node until its next disk report.
+	unindexedCopies map[protocol.CopyID]bool
 	// reservedSize is the sum of the shards' reservations on the node.
 	reservedSize int64
 	// unreportedSize is what the latest disk report lacks of the copies that have become members since.
@@ -68,6 +70,8 @@ func (n *nodeEntry) isDraining() bool {
 type indexLoads struct {
 	bySlot []load
 	sum    load
+
+	hasSecondaryIndexes bool
 }
 
 func (l *indexLoads) getLoad(node *nodeEntry) load {

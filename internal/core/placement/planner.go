@@ -120,7 +120,11 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 			p.nodeList = append(p.nodeList, p.nodes[record.Id])
 			p.slotCount++
 		}
-		p.nodes[record.Id].record = record
+		node := p.nodes[record.Id]
+		if node.record.GetIncarnation() != record.Incarnation {
+			node.unindexedCopies = nil
+		}
+		node.record = record
 	}
 	for _, id := range delta.DeletedNodeIds {
 		p.nodeList = slices.DeleteFunc(p.nodeList, func(node *nodeEntry) bool { return node.record.Id == id })
@@ -132,6 +136,9 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 			for number := range uint64(index.Settings.GetShardCount()) {
 				p.shards[index.FirstShardId+number] = &shardEntry{id: index.FirstShardId + number, index: loads}
 			}
+		}
+		if entry := p.shards[index.FirstShardId]; entry != nil {
+			entry.index.hasSecondaryIndexes = index.Settings.GetOtherSettings()[protocol.IndexedFieldsSetting] != ""
 		}
 	}
 	for _, id := range delta.DeletedShardIds {
@@ -157,6 +164,9 @@ func (p *Planner) requestPasses() {
 // SetNodeCondition updates the view of a node that exists in the state.
 func (p *Planner) SetNodeCondition(id protocol.NodeID, condition NodeCondition) {
 	if node := p.nodes[id]; node.condition != condition {
+		if node.condition.IsUp && !condition.IsUp {
+			node.unindexedCopies = nil // The node may miss the addition of a secondary index.
+		}
 		node.condition, p.lostRacks = condition, nil
 		p.updatePrimaryLimit()
 		p.refreshNode(node)

@@ -6,3 +6,6 @@ import "time"
 func (x *Index) GetRetention() time.Duration {
 	return time.Duration(x.GetSettings().GetRetentionNs())
 }
+
+// IndexedFieldsSetting is the key in IndexSettings.OtherSettings that lists the secondary indexes.
+const IndexedFieldsSetting = "index.indexed_fields"

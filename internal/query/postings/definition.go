@@ -13,12 +13,13 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/query/fields"
 	"syncset/internal/query/mapping"
 )
 
 // SettingName is the index setting that lists the secondary indexes. Its stored value is a JSON array of entries.
-const SettingName = "index.indexed_fields"
+const SettingName = protocol.IndexedFieldsSetting
 
 // The limits of that setting.
 const (
