@@ -210,6 +210,7 @@ A rule for one copy overlooked racks, other moves or a node's earlier failures.
 - [The leader panicked after placing a busy shard](placement-of-busy-shard-panics.md)
 - [A slow restore stopped the rebuild of live indices](restore-blocks-rebuilds.md)
 - [A restore's replacement shared a rack without need](restore-replacement-shares-rack.md)
+- [A returning node became primary without its postings, and searches that worked got 503](returning-node-fails-indexed-searches.md)
 - [A returning node read every table that it kept](returning-node-reads-all-tables.md)
 - [A second crash started rebuilds early, although the node had caught up](second-crash-starts-early-rebuild.md)
 - [Removing a slow member left both others in one rack](slow-removal-leaves-one-rack.md)
