@@ -27,7 +27,7 @@ func newChangesCommand() *cobra.Command {
 	}
 	options.AddFlags(command.Flags())
 	command.Flags().StringVar(&options.CursorPath, "cursor-file", "", "`file` that holds the position between runs; created if missing (required)")
-	command.Flags().BoolVar(&options.Follows, "follow", false, "keep waiting for new changes, until SIGINT or SIGTERM")
+	command.Flags().BoolVar(&options.Follows, "follow", false, "keep waiting for new changes, until SIGINT or SIGTERM; standard output must not be a pipe")
 	command.Flags().StringVar(&options.Shards, "shards", "", "read only this `range` of shards, such as 0-255; a copy of a cursor file continues any part of its shards")
 	command.Flags().BoolVar(&options.Resumes, "resume", false, "after a restore, a purge or an expiry, log what was missed and continue, instead of failing")
 	requireFlags(command, "index", "cursor-file")

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"flag"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -95,14 +97,18 @@ func BenchmarkFollowing(b *testing.B) {
 		switch name {
 		case "command":
 			command = exec.CommandContext(phase, testcluster.GetExecutable(b), "changes", joinURLs(cluster), "--index=scans", "--follow", "--cursor-file", filepath.Join(b.TempDir(), "cursor"))
-			output, err := command.StdoutPipe()
+			outputFile, err := os.Create(filepath.Join(b.TempDir(), "changes.jsonl"))
 			cluster.RequireNoError(err)
-			cluster.RequireNoError(command.Start())
+			command.Stdout = outputFile
+			reader := exec.CommandContext(phase, "tail", "-n", "+1", "-f", outputFile.Name())
+			output, err := reader.StdoutPipe()
+			cluster.RequireNoError(err)
+			cluster.RequireNoError(errors.Join(command.Start(), reader.Start(), outputFile.Close()))
 			consumers.Go(func() {
 				for lines := bufio.NewScanner(output); lines.Scan(); {
 					recorder.observeChange(lines.Text())
 				}
-				_ = command.Wait()
+				_, _ = command.Wait(), reader.Wait()
 			})
 		case "http":
 			for shard := range *followedShardCount {

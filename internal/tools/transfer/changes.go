@@ -71,6 +71,10 @@ type changeReader struct {
 // PrintChanges writes the changes after the cursor file's position to output as JSON Lines. It saves a cursor
 // only after the output before it, so a process that is killed repeats changes and never skips one.
 func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer) error {
+	pipe := getPipe(output)
+	if pipe != nil && options.Follows {
+		return errFollowNeedsFile
+	}
 	lock := flock.New(options.CursorPath + ".lock")
 	if isLocked, err := lock.TryLock(); err != nil {
 		return fmt.Errorf("--cursor-file: %w", err)
@@ -103,12 +107,20 @@ func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer)
 	}
 	done, ticker := make(chan error, 1), time.NewTicker(cursorSaveInterval)
 	defer ticker.Stop()
+	if pipe != nil {
+		ticker.Stop()
+	}
 	go func() { done <- readers.Wait() }()
 	for {
 		select {
 		case err := <-done:
 			if options.Follows && ctx.Err() != nil {
 				err = nil // A signal is the regular end.
+			}
+			if pipe != nil {
+				if pipeError := waitUntilPipeIsRead(ctx, pipe); pipeError != nil {
+					return errors.Join(err, fmt.Errorf("--cursor-file is unchanged, so the next run repeats these changes: %w", pipeError))
+				}
 			}
 			return errors.Join(err, r.saveCursors())
 		case <-ticker.C:
