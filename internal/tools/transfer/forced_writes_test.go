@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +66,35 @@ func TestForcedImportWorksThroughThePreviousRelease(t *testing.T) {
 	})
 	assertImportWithOptions(t, proxyURL, ImportOptions{ReplacesExisting: true}, twoLinesOfOneKey, ImportResult{Imported: 2})
 	assertSource(t, server, "1", `{"n":2}`)
+}
+
+func TestForcedImportRejectsAKeyThatClientsKeepRewriting(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(http.StatusCreated, "PUT /scans/_doc/1", `{}`)
+	proxyURL := startBulkProxy(t, server.URL, func(http.ResponseWriter, string) bool {
+		server.RequireStatus(http.StatusOK, "PUT /scans/_doc/1", `{"n":0}`)
+		return false
+	})
+	assertImportWithOptions(t, proxyURL, ImportOptions{ReplacesExisting: true}, `{"_id":"1","_source":{"n":1}}`, ImportResult{Rejected: 1})
+	assertSource(t, server, "1", `{"n":0}`)
+}
+
+func TestForcedImportFailsIfThePreviousReleaseDoesNotAnswer(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	var unconditionalCount atomic.Int64
+	proxyURL := startBulkProxy(t, server.URL, func(writer http.ResponseWriter, body string) bool {
+		hasLimit := strings.Contains(body, documents.SeqNoLimitParameter)
+		if hasLimit {
+			http.Error(writer, `{"error":{"type":"illegal_argument_exception","reason":"unknown parameter [if_seq_no_below]"}}`, http.StatusBadRequest)
+		} else if unconditionalCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		return hasLimit
+	})
+	options := ImportOptions{Options: buildOptions(proxyURL), ReplacesExisting: true, Concurrency: 1}
+	if _, err := Import(t.Context(), options, strings.NewReader(twoLinesOfOneKey)); !errors.Is(err, errUnconditionalWrite) {
+		t.Errorf("err=%v, expected %v", err, errUnconditionalWrite)
+	}
 }
 
 func TestLineIsSentWhileTheInputStaysOpen(t *testing.T) {

@@ -66,8 +66,6 @@ type importer struct {
 	purgeChecks map[protocol.Origin]record
 	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
 	lacksWriteRole atomic.Bool
-	// lacksSeqNoLimit is set once isSeqNoLimitUnknown has held.
-	lacksSeqNoLimit atomic.Bool
 	// restoredTerms maps the name of an index to the result of fetchRestoredTerm, which few imports need.
 	restoredTerms sync.Map
 }

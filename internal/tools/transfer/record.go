@@ -54,6 +54,7 @@ type record struct {
 	// seqNoLimit is above the _seq_no of the record that a forced write may replace. It was raised seqNoLimitCount times.
 	seqNoLimit      uint64
 	seqNoLimitCount int
+	omitsSeqNoLimit bool
 	// targetIndex is the index that has answered the line with a conflict. It differs from --index if that is an alias.
 	targetIndex string
 }

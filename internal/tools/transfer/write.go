@@ -94,8 +94,7 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 		err := m.requestSize.sendPrefix(pending[:eligibleCount], func(records []record) (err error) {
 			results, err = send(ctx, records)
 			if isSeqNoLimitUnknown(err) || len(results) == 1 && isSeqNoLimitUnknown(results[0]) {
-				m.lacksSeqNoLimit.Store(true)
-				results, err = send(ctx, records)
+				results, err = sendWithoutSeqNoLimit(ctx, records, send)
 			}
 			return err
 		})
@@ -110,7 +109,11 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 			case isTransient(result):
 				unfinished, err = append(unfinished, pending[i]), result
 			case m.raiseSeqNoLimit(&pending[i], result):
-				unfinished = append(unfinished, pending[i])
+				if pending[i].seqNoLimitCount < maxSeqNoLimitCount {
+					unfinished = append(unfinished, pending[i])
+				} else {
+					m.rejectLine(pending[i].lineNumber, errKeyKeepsChanging)
+				}
 			case client.GetStatusCode(result) == http.StatusConflict && m.options.KeepsExisting && !pending[i].isMerge:
 				m.incrementCounter(&m.result.Kept)
 			case client.GetStatusCode(result) == http.StatusConflict:
