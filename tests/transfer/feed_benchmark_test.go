@@ -3,8 +3,8 @@ package transfer
 import (
 	"bufio"
 	"context"
-	"flag"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
