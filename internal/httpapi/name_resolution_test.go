@@ -1,10 +1,14 @@
 package httpapi_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 )
@@ -116,5 +120,33 @@ func TestSizeLimitsAreCheckedForAllIndicesBeforeAnyChanges(t *testing.T) {
 			client.RequireStatus(400, "PUT /scans-*/_mapping", formatMappings("b", 900<<10))
 			requireField(t, client.RequireStatus(200, "GET /scans-00/_mapping", ""), "scans-00.mappings", "{}")
 		})
+	}
+}
+
+// silentWitnessBackend gets no answer from other nodes, and lets another client create an index just before a deletion.
+type silentWitnessBackend struct{ *apitest.Backend }
+
+func (b silentWitnessBackend) GetAppliedStateVersion(context.Context, protocol.NodeID) (uint64, error) {
+	return 0, errors.New("no answer")
+}
+
+func (b silentWitnessBackend) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	if request.GetDeleteIndex() != "" {
+		b.ApplyChange(clustertest.BuildIndexCreation("other", 1, 0))
+	}
+	return b.Backend.ExecuteAdmin(ctx, request)
+}
+
+// A client cannot repeat a deletion until it is acknowledged, because the repetition gets 404.
+func TestDeletionSucceedsOnlyAsAcknowledged(t *testing.T) {
+	for expectedStatus, backend := range map[int]*apitest.Backend{200: apitest.NewUnfinalizedBackend(), 500: apitest.NewBackend()} {
+		backend.ApplyChange(clustertest.BuildIndexCreation("scans", 1, 0))
+		backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_StartWitnessEpoch{
+			StartWitnessEpoch: &protocol.WitnessLayout{Epoch: 1, Groups: []*protocol.WitnessGroup{{NodeIds: []protocol.NodeID{1, 2, 3}}}},
+		}})
+		client := apitest.StartServer(t, httpapi.Options{Backend: silentWitnessBackend{backend}})
+		if response := client.RequireStatus(expectedStatus, "DELETE /scans?timeout=1s", ""); expectedStatus == 200 && !response.GetField("acknowledged").Bool() {
+			t.Errorf("response=%s, expected acknowledged", response.Body)
+		}
 	}
 }

@@ -33,6 +33,8 @@ type mutation struct {
 	// scenario, if set, is the file in tests/simulation/testdata that detects the mutation. It is needed
 	// for a schedule that random seeds reach too rarely.
 	scenario string
+	// testName, if set, is the test in tests/simulation that detects the mutation.
+	testName string
 	// seedStep, if set, limits the search to the seeds that have a feature.
 	seedStep int
 	patches  []patch
@@ -87,6 +89,8 @@ func TestMutationsAreDetected(t *testing.T) {
 			selection := "^TestSeeds$"
 			if m.scenario != "" {
 				selection = "^TestScenarios$/^" + m.scenario + "$"
+			} else if m.testName != "" {
+				selection = "^" + m.testName + "$"
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m.patches),
 				"../simulation", "-run", selection, "-seed-count", strconv.Itoa(maxSeedCount), "-failure-pattern", safetyViolationPattern.String(), "-ignore-output",

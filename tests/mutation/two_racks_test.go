@@ -9,6 +9,12 @@ const (
 func init() {
 	for _, m := range []mutation{
 		{name: "remove the last member of a second rack", patches: []patch{{twoRackStateSource, " || s.violatesRackInvariant(shard, retained) {", " {"}}},
+		{name: "hold down the last node of a second rack", testName: "TestNodeInItsBackoffIsReadmittedForItsRack", patches: []patch{
+			{"detector/status.go", " || !status.IsDegraded && d.needsRackOf(monitor)", ""},
+		}},
+		{name: "readmit the last node of a second rack one scan late", testName: "TestNodeInItsBackoffIsReadmittedForItsRack", patches: []patch{
+			{"detector/sessions.go", "!monitor.Status.IsUp && d.needsRackOf(monitor) {", "false {"},
+		}},
 		{name: "release the log copy of a second rack", patches: []patch{
 			{twoRackStateSource, "|| s.lacksSecondRack(shard, complete) &&", "|| false &&"},
 		}},

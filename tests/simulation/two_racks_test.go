@@ -150,3 +150,41 @@ func TestLogCopyOnAnIsolatedNodeIsReplaced(t *testing.T) {
 		s.requireLongestWait(3*time.Second, 2*time.Second)
 	})
 }
+
+func TestNodeInItsBackoffIsReadmittedForItsRack(t *testing.T) {
+	for name, shardCount := range map[string]int{"without copies": 1, "with copies": 6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSlowNodeTest(t, func(o *options) { o.nodeCount, o.rackCount, o.shardCount = 4, 2, shardCount }, func(base *slowNodeTest) {
+				s, flappingIndex := newSubstitutionTest(base), 1
+				for i, n := range s.nodes {
+					if memberCount, _ := s.countMembers(n); memberCount == 0 {
+						flappingIndex = i
+					}
+				}
+				flapping, killed := s.nodes[flappingIndex], s.nodes[(flappingIndex+2)%4]
+				s.holdRebuilds()
+				for _, uptime := range []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second, time.Second} {
+					flapping.process.isPaused = true
+					s.runFor(1500 * time.Millisecond)
+					flapping.process.resumeEvents()
+					s.runFor(uptime)
+				}
+				if s.checker.state.Nodes[flapping.disk.nodeID].IsAlive {
+					t.Fatal("the node has no backoff, although another node of its rack works")
+				}
+				s.stopMachine(killed.machine, false)
+				for endTime := s.now + 3*time.Second; s.now < endTime; {
+					s.startWrite(s.gateways[0], uint64(s.now/time.Millisecond), buildSource(s.allocateID()))
+					s.runFor(time.Millisecond)
+					for shard := range s.checker.state.IterateShards {
+						if racks := listMemberRacks(s.checker.state, shard); len(racks) == 1 {
+							t.Fatalf("P9 violated: the members of {%v} are in %v, although node %s works", shard, racks, flapping.name)
+						}
+					}
+				}
+				s.requireLongestWait(time.Second, time.Second)
+			})
+		})
+	}
+}

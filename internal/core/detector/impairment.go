@@ -19,3 +19,21 @@ func (d *Detector) RecordStalledNodes(observerID protocol.NodeID, nodeIDs []prot
 		}
 	}
 }
+
+// needsRackOf reports whether the other usable nodes are all in one rack, and the node could give their shards a second one.
+func (d *Detector) needsRackOf(monitor *NodeMonitor) bool {
+	if monitor.Record.IsDraining || monitor.Health.GetIsDiskFull() {
+		return false
+	}
+	var usable *NodeMonitor
+	for _, other := range d.monitorList {
+		if other == monitor || !other.Status.IsUp || other.Record.IsDraining || d.IsImpaired(other) {
+			continue
+		}
+		if usable != nil && usable.Record.Rack != other.Record.Rack {
+			return false
+		}
+		usable = other
+	}
+	return usable != nil && usable.Record.Rack != monitor.Record.Rack
+}

@@ -107,6 +107,12 @@ func (d *Detector) scanNodes() {
 		d.updateStatus(monitor)
 		d.requestMemberCheck(monitor)
 	}
+	// A readmission must be in the same entry as the failure that makes it necessary.
+	for _, monitor := range d.monitorList {
+		if monitor.isReachable && !monitor.Status.IsUp && d.needsRackOf(monitor) {
+			d.updateStatus(monitor)
+		}
+	}
 }
 
 // isResponsive reports whether the node has a session and has not missed several heartbeats.

@@ -160,7 +160,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	case previous.IsUp:
 		status.IsUp = !isStalled || monitor.slowness.isUnneeded || isSubstituted || d.isRequiredForMinInSync(monitor)
 	default:
-		status.IsUp = !isStalled && !monitor.isInBackoff() || d.needsReadmission(monitor, isStalled)
+		status.IsUp = !isStalled && !monitor.isInBackoff() || d.needsReadmission(monitor, isStalled) || !status.IsDegraded && d.needsRackOf(monitor)
 	}
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = monitor.describeFailureCause()

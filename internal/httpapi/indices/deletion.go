@@ -49,6 +49,9 @@ func (h *handlers) handleDelete(call *rest.Call) error {
 		}
 	}
 	// The deletion of an index with aliases raises the catalog version, like any other change of them.
-	isListUnchanged := h.catalog.GetState().GetIndexListVersion() == state.GetIndexListVersion()
-	return call.WriteJSON(map[string]bool{"acknowledged": isListUnchanged || h.catalog.WaitForWitnesses(call.GetDeadline())})
+	current := h.catalog.GetState()
+	if current.HasVersion(cluster.VersionDeletionChangesAliases) && current.GetIndexListVersion() != state.GetIndexListVersion() && !h.catalog.WaitForWitnesses(call.GetDeadline()) {
+		return rest.NewUnknownOutcomeError("the deletion of %s has committed, but half of the nodes of a witness group have not applied it", names)
+	}
+	return call.WriteAcknowledged()
 }
