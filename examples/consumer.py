@@ -325,7 +325,9 @@ def follow_indices(database: sqlite3.Connection, client: Client, search_client: 
         indices = database.execute("SELECT name, shard_count FROM indices ORDER BY generation").fetchall()
         for generation, (name, shard_count) in enumerate(indices):
             if generation == len(consumers):
-                if generation > 0 and indices[generation - 1][1] not in (None, shard_count):
+                # An earlier release's database gets its count only with a page, after indices was read. A deleted index's count stays unknown.
+                query = "SELECT 1 FROM indices WHERE generation = ? AND shard_count IS NOT ?"
+                if database.execute(query, (generation - 1, shard_count)).fetchall():
                     if shard_numbers[0] > 0:  # The ranges do not fit the new index, so the first one's process reads all of it.
                         time.sleep(0 if is_repair else 1)
                         break
