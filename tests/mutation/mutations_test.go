@@ -186,6 +186,10 @@ var mutations = []mutation{
 	{name: "acknowledge before the fsync of the primary", patches: []patch{
 		{copySource, "m.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; m.effects.AppendLog("},
 	}},
+	{name: "report a conflict before its cause commits", patches: []patch{
+		{readSource, " && p.isReleasable(&waiting.batch)", ""},
+		{"replication/invariants.go", "batch.commitSeqNo > p.applied.SeqNo || ", ""},
+	}},
 	{name: "read without confirmation", patches: []patch{
 		{readSource, "if waiting.round > confirmedRound &&", "if false && waiting.round > confirmedRound &&"},
 	}},
