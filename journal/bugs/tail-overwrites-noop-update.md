@@ -9,4 +9,4 @@
 **Test.** `TestTailKeepsAnUpdateThatChangedNothing` failed without the fix. The model of `core/standby` has no-op updates, and a mutation that logs none.
 
 **Cost.** The first no-op of a key gets a new `_seq_no`, starts a new retention period and appears in the feed. If a primary change makes a node repeat it, the result is `updated`, with the same version.
-A create that gets 409 is [logged too](tail-deletes-refused-create.md).
+A create that gets 409 still logs nothing. It is a refusal, and scanners repeat creates after every failover, so an entry would turn the old site's deliberate deletions into conflicts.

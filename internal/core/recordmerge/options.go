@@ -16,7 +16,7 @@ func ComputeVersionFlags(write *protocol.Write, current *protocol.Document, vers
 	switch {
 	case write.IsMerge():
 		isExternal = write.HasMergeOption(protocol.MergeHasExternalVersion)
-	case write.Action == protocol.ActionUpdate && version == current.Version, write.Action == protocol.ActionCreate && current.IsLive: // It logs current again.
+	case write.Action == protocol.ActionUpdate && version == current.Version: // An update that changes nothing can be logged.
 		isExternal = current.HasExternalVersion()
 	case write.Condition == protocol.ConditionForce: // Pages and imports also force internal versions. A page has the flags that correct this.
 		isExternal = version >= protocol.MinTimestampVersion

@@ -74,15 +74,6 @@ func (s Shard) EvaluateNoop(current *protocol.Document) (entry protocol.Entry, h
 	return protocol.Entry{Operation: protocol.OperationReplace, HasRouting: current.HasRouting, Version: current.Version, Key: current.Key, Source: current.Source}, true
 }
 
-// EvaluateRefusedCreate is EvaluateNoop for a create that current has refused. Its client takes the document for stored, so
-// the tail must not apply an earlier deletion. A record that was written since the last page already prevents that, or is the tail's.
-func (s Shard) EvaluateRefusedCreate(current *protocol.Document) (entry protocol.Entry, hasEntry bool) {
-	if !cluster.IsTailPending(s.Index) || !current.IsLive || current.SeqNo > s.GetStatus().SeqNo {
-		return entry, false
-	}
-	return s.EvaluateNoop(current)
-}
-
 // EvaluatePosition returns the result and the entry of the ActionSetPosition that ends an accepted page.
 func (s Shard) EvaluatePosition(write *protocol.Write, clock Clock) (protocol.WriteResult, protocol.Entry) {
 	position, _ := protocol.DecodeStandbyPosition(write.Source) // document.ValidateWrites has checked it.
