@@ -38,6 +38,8 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [A complete list of indices for patterns](index-list-freshness.md)
 - [The cluster version](cluster-version.md)
 - [A cluster runs at two versions only](two-cluster-versions.md)
+- [Cluster version 6, and what its fixes cost](version-6.md)
+- [Messages that wait leave their frames](frame-references.md)
 
 ## Control plane
 
@@ -54,6 +56,8 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Placement by load, without returns](placement-by-load.md)
 - [One allocator for disk space](disk-space.md)
 - [Lost racks](lost-racks.md)
+- [Two racks as an invariant](two-racks.md)
+- [A request carries what was checked](checked-requests.md)
 - [Batching control-plane changes](control-plane-batching.md)
 - [Node sessions with the leader](control-plane-sessions.md)
 - [Sending the state to 1,000 nodes](state-distribution.md)
@@ -80,6 +84,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [The expiry watermark](expiry-watermark.md)
 - [Time marks](time-marks.md)
 - [Storage and rebuild faults](storage-faults.md)
+- [One definition of a full disk](full-disk.md)
 - [The cost and cancellation of `verify`](verify.md)
 
 ## Backups and the change feed
@@ -98,6 +103,8 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Merging a partial update](update-merge.md)
 - [Filters, sorts and aggregations, and the plan for secondary indexes](queries.md)
 - [Secondary indexes without a log entry, and one read for each node](secondary-indexes.md)
+- [Reading dates and numbers as OpenSearch does](date-and-number-parsing.md)
+- [Memory and time of searches](search-limits.md)
 - [Large documents in searches](large-documents-in-searches.md)
 - [Bounds on what one request costs a node](request-bounds.md)
 - [Wrong results and exhausted resources in the HTTP layer](request-faults.md)
@@ -106,9 +113,14 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 - [Grants in a gateway's certificate](gateway-grants.md)
 - [Import, export and real clients](import-export.md)
 - [Sliced exports from OpenSearch](sliced-export.md)
+- [How `compare` proves its coverage](migration-coverage.md)
 - [Aliases and write blocks](aliases.md)
+- [Resolving a name, and refusing by it](name-resolution.md)
 - [The primary merges salvaged records](record-merge.md)
+- [The primary decides each imported line once](imports-decided-once.md)
 - [The standby site](standby.md)
+- [The standby's move, tail and aliases](standby-procedures.md)
+- [Merging users by stamps](user-stamps.md)
 - [Authentication and TLS](security.md)
 - [Credentials for 20,000 scanners](scanner-credentials.md)
 - [Revoked users, passwords and the log of changes](revoked-logins.md)
@@ -175,6 +187,8 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 
 ## Independent checks and reviews (model-labelled)
 
+- Tests before cluster version 6, of [the API](tests/api-before-version-6.md), [the procedures](tests/procedures-before-version-6.md) and [replication](tests/replication-before-version-6.md)
+- Tests of its fixes, with second readings: [imports](tests/imports-and-migration-at-version-6.md), [the standby](tests/standby-and-users-at-version-6.md), [racks](tests/racks-and-requests-at-version-6.md) and [searches](tests/aliases-and-searches-at-version-6.md)
 - [A second reading of cluster version 5](tests/second-reading-of-version-5.md)
 - [A second reading of the last changes to checks](tests/second-reading-of-the-last-checks.md)
 - [A test of log copies](tests/log-copies.md)

@@ -62,6 +62,32 @@ Salvage and the manual's repair procedures decided in a client which of two vers
 - [A second salvaged file cannot replace the first one's older versions](second-salvage-import-is-rejected.md)
 - [Separately salvaged copies bring back a document whose tombstone was purged](separate-salvage-revives-purged-deletion.md)
 - [The wrong-deletes procedure altered documents](wrong-deletes-recovery-alters-documents.md)
+- [The import of a change file dropped a write that followed a restore](changes-import-drops-write-after-restore.md)
+- [The import of a tail's conflicts revived a deleted document](conflict-import-revives-deleted.md)
+- [The import of a tail's conflicts undid a later void](conflict-import-undoes-void.md)
+- [After eight refusals, a forced import sent a request that could undo a later write](forced-import-late-batch-after-eight-refusals.md)
+- [An import through an alias stopped at its first conflict](import-through-alias-stops-at-conflict.md)
+- [During an upgrade, `import --keep-existing` of salvaged lines replaced stored documents](keep-existing-replaces-on-released-primary.md)
+- [`import --keep-existing` stored the oldest change of each key](keep-existing-stores-oldest-change.md)
+- [The role `write` could lower a version through a merge](merge-lowers-version.md)
+- [The migration dropped the document of a later daily index](migration-drops-later-daily-document.md)
+- [The copy of a migration could not finish after a dual writer deleted a document](migration-stops-at-versioned-delete.md)
+- [A standby forgot whether a client had set a version](pages-drop-version-type.md)
+- [`--prefer-higher-version` stored salvaged lines over purged deletions](prefer-higher-version-revives-deletions.md)
+- [The import's check for purged deletions was skipped silently](purge-check-skipped.md)
+- [A late batch of `import --replace-existing` overwrote later writes](replace-existing-applies-late-batch.md)
+- [The procedure for a shortened retention revived intended deletions](restore-import-revives-deletions.md)
+- [The import of a restored index undid the repair of a version](restore-import-undoes-version-repair.md)
+- [After a failover, the import of a restored index revived a deleted document](restored-import-revives-deletion-after-failover.md)
+- [The import of a restored index undid a repair that the record did not show](restored-import-undoes-unflagged-repair.md)
+- [The migration's rollback skipped a key whose version was repaired](rollback-drops-writes-after-version-repair.md)
+- [Salvage of damaged copies revived deleted documents](salvage-of-damaged-copies-revives-deletions.md)
+- [The tail deletes a document for which the promoted site has answered a create with 409](tail-deletes-refused-create.md)
+- [A tail dropped a deletion with a higher version](tail-drops-higher-tombstone.md)
+- [The tail merged nothing that was written 16 terms after the position](tail-false-conflicts-after-16-terms.md)
+- [After an upgrade from 0.4.0, the tail listed false conflicts](tail-false-conflicts-after-upgrade.md)
+- [The tail replaced an update that the promoted site had acknowledged as noop](tail-overwrites-noop-update.md)
+- [The import of unproven writes undid a later deletion](unproven-import-revives-deletion.md)
 
 ## An old or outdated disk that looks current
 
@@ -96,6 +122,8 @@ A directory cannot tell by itself that it is an old image. See [detecting old di
 - [A restarted node accepts a control plane that has lost changes](restarted-node-accepts-lost-changes.md)
 - [Two old controller disks lose an entry whose last holder cannot send it](two-old-controller-disks-lose-entry.md)
 - [The image of a single controller led after a request from a new node](unreached-old-sole-voter-leads.md)
+- [`recover-cluster` silently omitted every index if a node with an early state reported first](recovery-misses-late-nodes.md)
+- [`recover-cluster` silently continued from disks that were 25 s behind](recovery-misses-old-disks.md)
 
 ## Deleting or emptying a copy that was still needed
 
@@ -163,6 +191,12 @@ Data without a checksum, or a file whose absence looked like its end. See [the l
 - [`verify` passed a table that a transfer rejected](verify-misses-table-padding.md)
 - [A zeroed last batch was not detected if log.synced was lost too](zeroed-log-tail-without-marker.md)
 - [A read of the log ended early when a segment was trimmed beside it](log-read-meets-trim.md)
+- [A lost log segment emptied a copy that had just moved](lost-segment-empties-moved-copy.md)
+- [A lost log segment emptied the copy of a new index](lost-segment-empties-new-index.md)
+- [A restart during a repository outage lost a restore's position](restart-loses-restored-position.md)
+- [One directory without an intact catalog fails the whole `salvage`](salvage-needs-catalog.md)
+- [A misplaced table was served as the copy's own](swapped-table-is-served.md)
+- [Two short bursts of read errors damage a copy, although all reads between them succeed](two-read-errors-damage-copy.md)
 
 ## Disk space with several owners
 
@@ -193,6 +227,14 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 - [Deleting an index on a full disk ended the nodes](state-growth-on-full-disk.md)
 - [A node that could not flush its write buffers kept no startup reserve](unflushed-writes-leave-no-reserve.md)
 - [Fast writes overran the watermark between two measurements](writes-overrun-the-watermark.md)
+- [After a few seconds with a full disk, a shard cannot replace its log copy until the whole rebuild ends](full-disk-drops-log-copy-history.md)
+- [A node could not start after its disk had filled during a bulk load](full-disk-start-fails.md)
+- [The guarantees said that writes continue when a second rack is full](full-second-rack-stops-writes.md)
+- [Without a free inode, the second restart failed](no-inodes-second-start-fails.md)
+- [A flush with postings never fitted, and expiry could not free the disk](postings-flush-never-fits.md)
+- [A reached quota was reported as a hung disk](quota-reported-as-hung-disk.md)
+- [A node exited when it recycled a log segment at its quota](quota-stops-node-at-log-rename.md)
+- [`syncset salvage` hangs and ignores SIGTERM once `$TMPDIR` is full](salvage-hangs-on-full-tmpdir.md)
 
 ## Placement and rebuilds
 
@@ -215,6 +257,16 @@ A rule for one copy overlooked racks, other moves or a node's earlier failures.
 - [A second crash started rebuilds early, although the node had caught up](second-crash-starts-early-rebuild.md)
 - [Removing a slow member left both others in one rack](slow-removal-leaves-one-rack.md)
 - [A shard that refused writes waited behind rebalancing](urgent-rebuild-waits-for-moves.md)
+- [An election ends the rebuild delay of a returning zone's remaining nodes](election-ends-rack-return-delay.md)
+- [A node that has joined leads every new index of one shard](joined-node-leads-new-indices.md)
+- [A failed log copy was replaced in the primary's rack](log-copy-replaced-in-primary-rack.md)
+- [A shard got no log copy beside a member that was cut off from the leader](no-log-copy-beside-member-cut-off-from-leader.md)
+- [A shard stayed in one rack until a rebuild ended](one-rack-acknowledgement.md)
+- [A log copy on an isolated node was never replaced](pending-log-copy-on-isolated-node-stays.md)
+- [A shard shrank to one rack while the leader held a working node down](readmission-delay-leaves-one-rack.md)
+- [A rebuild released the log copy of a shard's second rack](rebuild-lands-in-promoted-primary-rack.md)
+- [A log copy on a very slow disk is never replaced](slow-log-copy-is-not-replaced.md)
+- [Writes stop for over 2 s when the two lost nodes are part of a majority of the nodes](two-racks-exceed-two-seconds.md)
 
 ## Blaming the wrong node
 
@@ -234,6 +286,10 @@ A detector took its own isolation, a late observation or a busy link for the fai
 - [Uploads that saturated the links got healthy copies removed](saturated-link-removes-copies.md)
 - [A leader that lost two racks in turn moved the in-sync sets into its own](staggered-partition-moves-in-sync-sets.md)
 - [A node without a cluster state kept its primaries](stateless-node-keeps-primaries.md)
+- [A leader kept a healthy zone down](leader-stays-across-zone-cut.md)
+- [A flush with many postings counts as a stalled disk, and stops the writes of all indices](posting-flush-stops-all-writes.md)
+- [A flush that writes postings counts as a hung disk](postings-flush-counts-as-hung-disk.md)
+- [With two isolated nodes, the leader removes a shard's only healthy copy, and the shard stays unavailable](two-isolated-nodes-keep-the-shard.md)
 
 ## A component that is slow or hung, but alive
 
@@ -273,6 +329,9 @@ A disk or link failed only for some operations, so heartbeats still passed. See 
 - [Slow links of unequal rates were not replaced by relays](unequal-slow-links-are-not-relayed.md)
 - [A leader that the nodes could not reach stayed the leader](unreachable-leader-is-never-replaced.md)
 - [A disk whose reads fail got its primaries back at once](unreadable-disk-regains-primaries.md)
+- [With slow controller disks, early elections split the vote repeatedly](early-elections-split-votes-on-slow-disks.md)
+- [`remove-controller` of the leader never succeeds in an idle cluster while a follower is down](leadership-transfer-picks-dead-controller.md)
+- [No connection can be opened while the first name server is silent](silent-name-server-blocks-dials.md)
 
 ## A request that outlives its timeout, or is retried
 
@@ -296,6 +355,10 @@ A pause or a retry separated a request from the state that it was meant for. See
 - [A truncated gzip body stored half of an atomic group](truncated-gzip-splits-group.md)
 - [New writes got 500 after 0.1 s following a restart of the whole cluster](unknown-outcome-after-restart.md)
 - [A write that waited in a paused node was sent after its timeout](waiting-write-sent-after-pause.md)
+- [A write that waited for an unknown name was sent long after its client had disconnected](abandoned-write-waits-for-alias.md)
+- [A write that creates its index gives up after 5 s, whatever its timeout](first-write-gives-up-after-five-seconds.md)
+- [Removing an index gives the writes in flight an immediate 500, without any fault](index-removal-gives-early-500.md)
+- [One node's restart gives the writes in flight an early 500 while a shard has a log copy](survivor-restart-gives-early-500.md)
 
 ## An acknowledged change that another process has not seen
 
@@ -318,6 +381,12 @@ A node or gateway acted on an old cluster state after a change of users, indices
 - [Short pauses stopped a secure node that had no control plane](short-pauses-stop-secure-node.md)
 - [A starting node held its clients](starting-node-holds-clients.md)
 - [A deleted user received later documents in a streamed page](streamed-page-outlasts-revocation.md)
+- [An index deletion answered `"acknowledged": false`](deletion-answers-unacknowledged.md)
+- [A search through a moved alias was refused by the former index's mappings](field-search-uses-former-mapping.md)
+- [After the deletion of one of an alias's two indices, an old state still refused its writes](remove-index-leaves-stale-400.md)
+- [A repeated creation got its 400 before the template's alias was fenced](repeated-creation-skips-template-fence.md)
+- [A write through an alias reached a recreated index that lacked the alias](stale-alias-writes-to-recreated-index.md)
+- [A process with an old state answered 403 through an alias](stale-process-refuses-alias.md)
 
 ## Expiry and its clock
 
@@ -334,6 +403,8 @@ A primary expired documents by its own clock or its own view of the retention. S
 - [A snapshot after the removal of a retention lost the documents' ages](snapshot-without-retention-loses-ages.md)
 - [A deleted id stayed for up to twice `--tombstone-retention`](tombstone-outlives-retention.md)
 - [Before `finalize-upgrade`, new documents of a restored index expired early](unfinalized-restore-expires-early.md)
+- [Removing and setting the retention takes up to a minute from the ages of documents](retention-removal-resets-ages.md)
+- [A snapshot that began before its retention was shortened said `SUCCESS`, and lacked half of the documents](snapshot-contains-later-mistake.md)
 
 ## Deleted bytes in a forgotten file or cache
 
@@ -392,6 +463,25 @@ The cost of a request was not proportional to the size that was charged for it. 
 - [A merge took 80 times the size of its update](update-merge-exceeds-budget.md)
 - [Users within the documented limits exceeded the default budget](user-limit-exceeds-budget.md)
 - [Users within the limits kept a new controller from joining](users-exceed-snapshot-frame.md)
+- [A lookup of 500 documents gets 400 while recently written documents have small arrays](buffered-arrays-fail-lookups.md)
+- [A restarted node takes two to three times its memory budget while it catches up on large documents](catch-up-exceeds-memory-budget.md)
+- [A panic while parsing a stored document would have ended all of its copies](extractor-panic.md)
+- [Twelve altered scroll ids of 5 KB crashed a node](forged-scroll-id-exhausts-memory.md)
+- [A histogram with a long interval blocked large searches for two minutes](histogram-rounding-blocks-searches.md)
+- [Date histograms exceeded the memory budget and their timeout](histograms-exceed-memory-budget.md)
+- [One search blocked all large indexed searches for minutes](long-term-blocks-indexed-searches.md)
+- [One search of under 1 MiB crashed every process that planned it](long-term-exhausts-memory.md)
+- [Parsed mappings of earlier versions stayed in memory](mapping-cache-exceeds-budget.md)
+- [One lookup in a secondary index makes an idle cluster refuse all writes for 5 s](one-search-refuses-writes.md)
+- [A rebuild that has to derive many postings fails at every attempt](postings-rebuild-never-finishes.md)
+- [One full disk made the memory of the healthy nodes grow without bound](retained-entries-pin-frames.md)
+- [The failover of a saturated shard blocks its writes for 6 to 10 s, because each retry scans the whole request history](retries-scan-request-history.md)
+- [With tens of thousands of shards, one node's restart stops the control plane for minutes, and the nodes exceed their memory budget](returning-node-stalls-leader.md)
+- [A scroll of several routing values could not pass large documents](scroll-of-routing-values-stops-at-413.md)
+- ["The ten oldest parcels in transit" times out once earlier parcels have changed their status](stale-postings-fail-searches.md)
+- [Without a controller majority, one failed node made the healthy nodes grow without bound](stalled-writes-pin-frames.md)
+- [Unlisting a few thousand copies blocks the event loop for seconds, and healthy nodes are declared stalled](unlisted-copies-block-event-loop.md)
+- [A catch-up ignores `--recovery-rate` after a second failure, and stops the writes of shards that have two in-sync copies](urgent-catch-up-floods-replication.md)
 
 ## Overload that sustains itself
 
@@ -431,6 +521,7 @@ The state of backups is split between Raft and the repository, whose answers can
 - [A deposed backup coordinator fails a healthy snapshot](stale-coordinator-fails-snapshot.md)
 - [A replaced unreadable file did not repair earlier snapshots](unreadable-file-not-repaired.md)
 - [One unreadable record of an old snapshot stops all new snapshots, and that snapshot cannot be deleted](unreadable-record-stops-backups.md)
+- [A failover during a deletion removed both replacements of a damaged file](concurrent-cleanups-delete-both-replacements.md)
 
 ## A snapshot policy that deletes the wrong snapshot
 
@@ -456,6 +547,7 @@ The policy judged a snapshot by its age or its recorded state, instead of by whe
 - [A policy's read-back blocked deletions](read-back-blocks-deletions.md)
 - [A policy read back forever and deleted nothing](read-back-repeats-forever.md)
 - [`max_count` kept the wrong snapshots under a wrong clock](wrong-clock-misorders-max-count.md)
+- [A policy deleted the snapshot that a read-only cluster was restoring](policy-deletes-snapshot-of-remote-restore.md)
 
 ## One participant that holds up a snapshot or restore
 
@@ -482,6 +574,7 @@ A job of many nodes and repositories waited for, or failed with, a single one.
 - [A restore stayed red on one node's small disk](restore-waits-for-small-disk.md)
 - [A snapshot fails after 6 minutes without progress, instead of 30](short-outages-fail-snapshot.md)
 - [One slow upload blocked a snapshot to another repository](slow-upload-blocks-other-repository.md)
+- [One hung disk stops a restore for ever, and nothing names the node](hung-disk-stops-restore.md)
 
 ## Restored or upgraded metadata
 
@@ -498,6 +591,9 @@ A setting, user or file of another time or release was applied unchanged.
 - [A second restore brought back revoked users](second-restore-returns-revoked-users.md)
 - [A tail restored a deleted user, and ignored the users of an old site with old disks](tail-restores-deleted-user.md)
 - [A second upgrade waits for removed controllers](second-upgrade-waits-for-removed-controllers.md)
+- [The snapshot of a cluster at its metadata limit does not restore into an empty cluster](full-metadata-snapshot-not-restorable.md)
+- [A restore gave an existing alias a write index](restore-sets-write-index.md)
+- [A restore before `finalize-upgrade` installed records that a rollback could not read](rollback-after-restore-with-origins.md)
 
 ## The change feed and its consumers
 
@@ -525,6 +621,10 @@ One shard blocked the others, or a cursor or consumer missed a purge, an expiry 
 - [The search consumer kept a deleted key](search-consumer-keeps-deleted-key.md)
 - [A second restore removed expired scans from the bills](second-restore-unbills-expired-scans.md)
 - [The example consumer kept rows of a restore that the feed never reported](two-restores-leave-refetched-rows.md)
+- [`syncset changes` into `syncset import` lost changes at a stop](changes-into-pipe-skips-after-kill.md)
+- [`syncset changes` saved a cursor past lines that the reader of its pipe never stored](changes-lose-lines-of-killed-reader.md)
+- [The example consumer exited when its alias moved](consumer-exits-after-alias-move.md)
+- [The example consumer billed only some shards of an alias's new index](consumer-skips-added-shards.md)
 
 ## Commands and proxies that mishandle a failing server
 
@@ -588,6 +688,80 @@ A file, number or parameter was misread, or incomplete output looked complete.
 - [An edited scroll id with size 0 got 500](scroll-id-with-size-zero.md)
 - [Slices beyond the number of shards were not empty](scroll-slices-offset.md)
 - [`sort=_id:desc,_doc` got 400](sort-list-in-url-refused.md)
+- [`compare` could not finish if 1,000 documents of a shard exceeded 32 MiB](compare-fails-on-40-kb-documents.md)
+- [`compare` skipped documents that were rewritten while it ran](compare-skips-rewritten-documents.md)
+- [A change of several indices stopped halfway at a size limit](multi-index-change-applied-in-part.md)
+- [An export accepted a changed cursor file](null-cursor-repeats.md)
+- [A deletion with `require_alias=true` created an index](require-alias-creates-index.md)
+- [The rollback of a migration left deleted documents in OpenSearch](rollback-keeps-deleted-documents.md)
+- [A sliced export ignored the `search_routing` of an alias](sliced-export-ignores-routing.md)
+- [A sliced export omitted documents of a shrunk index](sliced-export-loses-shrunk-documents.md)
+- [An alias removed an index from a policy's snapshots](snapshot-exclusion-matches-alias.md)
+
+## Users across sites
+
+Each site guessed from names and versions which user was newer. [Stamps](../user-stamps.md) order them instead.
+
+- [A delayed copy of the metadata could recreate a deleted user](delayed-metadata-recreates-user.md)
+- [A failback revived a deleted administrator at both sites](fail-back-revives-deleted-administrator.md)
+- [A failback revoked nothing at a site whose users came from a snapshot](failback-keeps-restored-users.md)
+- [A failback of another index revoked nothing](failback-of-new-index-keeps-users.md)
+- [A failback replaced the old site's own user with a namesake](failback-overwrites-local-user.md)
+- [An idle index's replicator restored the users of a source's disk images](idle-replicator-restores-revoked-users.md)
+- [A user that was created again after a failover survived its deletion](recreated-user-survives-deletion.md)
+- [A refusal of metadata ended the replicator, and with it all revocations](replicator-exit-stops-revocations.md)
+- [A second standby kept the users that the promoted site had revoked](second-standby-keeps-revoked-users.md)
+- [A standby kept a restored user that the source had deleted](standby-keeps-deleted-user.md)
+- [The tail deleted an unchanged user if the standby was finalized after its promotion](tail-deletes-user-after-finalize.md)
+- [Six changes of the grants dropped the other site's revocation](tail-drops-concurrent-revocation.md)
+- [The tail kept a revoked password if the new site had changed the grants](tail-keeps-revoked-password.md)
+- [The tail skipped password changes that overlapped another change](tail-skips-concurrent-user-changes.md)
+- [The tail gave back a grant that the promoted site had revoked](tail-undoes-grant-revocation.md)
+
+## A check that did not hold until the commit
+
+A command checked one state, and another one committed. [A request now carries what was checked](../checked-requests.md).
+
+- [An unchecked `accept-data-loss` dropped the writes of a live log copy](accept-data-loss-drops-log-copy.md)
+- [`accept-data-loss` skipped its checks while its node started](accept-data-loss-skips-checks.md)
+- [An index administrator took over an alias outside its grants](create-race-skips-alias-grant.md)
+- [A deleted administrator created itself again through a node that returned from a partition](deleted-administrator-restores-itself.md)
+- [`drain` ended while its node held the only second copy of a shard's documents](drain-ends-with-base-copy.md)
+- [`_forcemerge` erased an acknowledged write that a returning node had just quarantined](forcemerge-erases-unreported-writes.md)
+- [`remove-controller` counts a voter with a hung disk as available, and destroys the majority](remove-controller-counts-hung-voter.md)
+- [`remove-node` removed a node with unproven writes if that node did not answer](remove-node-skips-check.md)
+- [`status` advised an empty primary beside an intact outdated copy](status-advises-empty-primary-beside-old-copy.md)
+
+## A standby that lacked a part of a change
+
+The tail, the move and the metadata each covered only some changes. See [the procedures](../standby-procedures.md).
+
+- [A standby of a standby reported a low lag, whatever it lacked](cascaded-standby-reports-low-lag.md)
+- [The tail raised the retention, and did not report the documents that had expired meanwhile](failback-deletes-retained-documents.md)
+- [Two instructions of a failover failed as written](failover-advice-cannot-be-followed.md)
+- [Scanners dropped scans during a planned move](planned-move-drops-scans.md)
+- [The replicator advised replacing the only copy of a deleted index](recreated-source-remedy-discards-standby.md)
+- [A change of many indices' settings took 0.2 s per index to replicate](replicators-store-settings-one-at-a-time.md)
+- [A restarted replicator copied nothing while the source had no leader](restarted-replicator-needs-source-leader.md)
+- [A standby's alias kept an index that the source had deleted](standby-keeps-alias-of-deleted-index.md)
+- [A standby acknowledged changes and then reverted them](standby-reverts-acknowledged-changes.md)
+- [The tails added an alias of two indices to only the first](tail-adds-alias-to-one-index.md)
+- [The tail dropped a raised retention, and documents expired](tail-drops-raised-retention.md)
+- [The tail of a finalized source never reached a site of release 0.5.0](tail-fails-at-released-standby.md)
+- [A search returned a part of an atomic group during the recovery of a tail](tail-splits-atomic-group.md)
+- [One unavailable shard blocked the whole tail](tail-waits-for-every-shard.md)
+
+## Searches that parse or count differently
+
+A search read a value otherwise than OpenSearch, or combined reads of different moments. See [dates and numbers](../date-and-number-parsing.md).
+
+- [A page of 0.8 MB gets 400 "result exceeds the limit" if one of its hits is overwritten meanwhile](concurrent-write-fails-search.md)
+- [A mapping update had no effect after an earlier one had named the field with dots](mapping-update-shadowed-by-dotted-name.md)
+- [Concurrent updates of large mappings exceeded the memory budget and their timeout](mapping-updates-exceed-budget.md)
+- [The date pattern `X` dropped offsets with minutes](pattern-x-drops-offset-minutes.md)
+- [`stored_fields` omitted stored values](stored-fields-omit-values.md)
+- [A `terms` aggregation counted an overwritten document twice or never](terms-passes-miscount.md)
+- [A histogram split one day in two if the hosts' time zone databases differed](time-zone-database-differs.md)
 
 ## A status or log that differs from the behaviour
 
@@ -608,6 +782,9 @@ A report was derived from the configuration, instead of from what the process re
 - [Distant controllers were reported as unreachable](status-misreports-distant-controllers.md)
 - [The status says that writes are refused while they succeed](status-red-while-writes-succeed.md)
 - [Status said that shards serve while `recover-cluster` had stopped every node](status-says-stopped-nodes-serve.md)
+- [A 403 through an alias named a grant that would not help](alias-refusal-names-wrong-grant.md)
+- [The remedy for a failed restore deleted acknowledged writes](failed-restore-advice-deletes-writes.md)
+- [After a restart of the whole cluster, `status` advises adding nodes](status-calls-restart-overload.md)
 
 ## Failures of the tests themselves
 

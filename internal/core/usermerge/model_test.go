@@ -382,7 +382,7 @@ func (m *userModel) runRandomStep() {
 // Half of the runs begin with users of cluster version 5.
 func TestModelAcceptsNoCredentialAtASiteThatHasReceivedItsRevocation(t *testing.T) {
 	for seed := range uint64(*userSeedCount) {
-		m := newUserModel(t, seed, []uint32{cluster.VersionStandby, cluster.VersionUserStamps}[seed%2])
+		m := newUserModel(t, seed, []uint32{cluster.Version5, cluster.VersionUserStamps}[seed%2])
 		m.runUpgrade()
 		m.hasFrequentElections = seed%4 < 2
 		for range 200 {
@@ -431,7 +431,7 @@ func (m *userModel) requireMirror(site *userSite) {
 // Only one site changes users at a time, so no revocation is in doubt, and the sites must end with the same users.
 func TestModelLosesNoUserInFailoversAndFailbacks(t *testing.T) {
 	for seed := range uint64(*userSeedCount) / 2 {
-		m := newUserModel(t, seed, cluster.VersionStandby)
+		m := newUserModel(t, seed, cluster.Version5)
 		m.keepsAdministrators = true
 		m.runUpgrade()
 		primary := m.sites[0]
@@ -460,7 +460,7 @@ func TestModelLosesNoUserInFailoversAndFailbacks(t *testing.T) {
 // Both sites change the same users within the lag, which the steps of runRandomStep rarely do.
 func TestModelKeepsTheRevocationsOfBothSitesInAFailover(t *testing.T) {
 	for seed := range uint64(*userSeedCount) {
-		m := newUserModel(t, seed, cluster.VersionStandby)
+		m := newUserModel(t, seed, cluster.Version5)
 		m.runUpgrade()
 		for range 8 {
 			m.changeRandomUser(m.sites[0])
@@ -484,7 +484,7 @@ func TestModelKeepsTheRevocationsOfBothSitesInAFailover(t *testing.T) {
 // Each site is finalized before any step of two failovers, or never. An interrupted copy precedes each change.
 func TestModelLosesNoUserWheneverTheSitesAreFinalized(t *testing.T) {
 	for seed := range uint64(*userSeedCount) * 2 {
-		m := newUserModel(t, seed, cluster.VersionStandby)
+		m := newUserModel(t, seed, cluster.Version5)
 		m.keepsAdministrators, m.addsNoAdministrators = true, true
 		primary, next := m.sites[0], m.sites[1]
 		changeUsers := func() {

@@ -37,7 +37,7 @@ func TestLastAdministratorIsNamedAndRevokedOnceThereIsAnother(t *testing.T) {
 // The failover happens while west is at version 5, so its revocations leave no record.
 func TestFailbackAfterAnUpgradeTakesOverTheRevocationsOfVersion5(t *testing.T) {
 	for finalizedStep := range 3 {
-		m := newUserModel(t, 0, cluster.VersionStandby)
+		m := newUserModel(t, 0, cluster.Version5)
 		east, west := m.sites[0], m.sites[1]
 		finalizeAtStep := func(site *userSite, step int) {
 			if step == finalizedStep {
