@@ -40,4 +40,4 @@ An ordinary write pays for a few comparisons on the primary. An entry with a fla
 
 - A plain export line has no origin, and is still written as an external version. `--replace-existing`, and `--keep-existing` for lines that are not salvaged, override deletions on purpose.
 - A standby's pages and forced writes do not carry the first flag, so their records follow the rule of 2^30.
-- An older copy's file that is imported before the later copy's still revives purged deletions until the later import reports them. Nothing in the shard or the first file knows of those deletions.
+- An older copy's file that is imported before the later copy's still revives purged deletions until the later import [deletes or lists them](bugs/purged-deletion-returns.md). Nothing in the shard or the first file knows of those deletions.

@@ -65,5 +65,5 @@ An ordinary write pays for one comparison, and 16 bytes in each write, entry and
 - An index without replicas has no commit records, so the last acknowledged writes before a crash are listed as unconfirmed.
 - After several old disks, an entry that had committed, but that no salvaged copy has a commit record for, looks like a deposed primary's and is omitted. The simulator reached that in 1 of 15,000 seeds with forks (106667),
   where the write had not been acknowledged. Its check exempts exactly this case.
-- [A deletion whose tombstone was purged](bugs/separate-salvage-revives-purged-deletion.md) has no line. A copy that missed it, and is salvaged separately or continued by `accept-data-loss`, keeps the document, unless its file is imported last. The import reports both cases.
+- [A deletion whose tombstone was purged](bugs/separate-salvage-revives-purged-deletion.md) has no line. A copy that missed it, and is salvaged separately or continued by `accept-data-loss`, keeps the document until [the later copy's file is imported](bugs/purged-deletion-returns.md).
 - The importer still takes versions of at least 2^30 for timestamps in export lines, because the procedures for mistakes and migrations promise that.

@@ -58,6 +58,9 @@ func newImportCommand() *cobra.Command {
 			options.Progress = getProgressTerminal()
 			rejections := rejectionPrinter{output: command.ErrOrStderr()}
 			options.OnRejected = rejections.printRejection
+			options.OnUnlisted = func(id, routing string) {
+				fmt.Fprintf(command.ErrOrStderr(), "id %q with routing %q has no line, and may have been deleted\n", id, cmp.Or(routing, id))
+			}
 			result, err := runImport(command.Context(), options, input)
 			if err != nil && result == (transfer.ImportResult{}) {
 				return err
@@ -70,6 +73,9 @@ func newImportCommand() *cobra.Command {
 					result.Imported, result.Unchanged, result.Superseded, result.Rejected)
 				if options.KeepsExisting || result.Kept > 0 {
 					fmt.Fprintf(command.OutOrStdout(), "%d existing documents kept\n", result.Kept)
+				}
+				if result.Deleted > 0 {
+					fmt.Fprintf(command.OutOrStdout(), "%d documents of an older copy deleted, which the salvaged copy has removed\n", result.Deleted)
 				}
 			}
 			if errors.Is(err, transfer.ErrPurgedDeletions) {

@@ -30,6 +30,8 @@ var mergeMutations = map[string]patch{
 	"take an unflagged record for no repair": {mergeOptionsSource, "case current.VersionFlags&protocol.VersionWasNeverForced == 0:", "case false:"},
 	"store what a merged copy has purged":    {mergeDecisionSource, " && isOutdatedByMergedCopy(offered, target):", " && false:"},
 	"report no purge of a continued history": {"recordmerge/purges.go", "check.history) >= protocol.FirstWriteSeqNo ||", "check.history) > 1<<62 ||"},
+	"delete what a damaged copy lacks":       {"recordmerge/purges.go", "c.HasAllRecords && horizon", "horizon"},
+	"name a document that a client wrote":    {"recordmerge/purges.go", "current.IsLive && (isInherited || ", "current.IsLive && (true || isInherited || "},
 	"offer uncommitted entries":              {mergeSelectionSource, "return r.SeqNo <= s.copies[copyIndex].CommittedSeqNo && ", "return "},
 	"let an uncommitted entry hide others":   {mergeSelectionSource, "if c.isCommitted && !other.isCommitted {", "if false {"},
 	"select the highest seq_no of all":       {mergeSelectionSource, " && s.isInLog(c.Record, other.CopyIndex) ||", " ||"},

@@ -245,6 +245,6 @@ func TestSeparateFilesNeverReviveAPurgedDeletionSilently(t *testing.T) {
 
 	f.RequireIndex("outdated-first", 1, 0)
 	f.requireSuccess("import", "--index", "outdated-first", outdated)
-	_, err = f.runOnNode("import", "--index", "outdated-first", latest)
-	requireErrorContains(t, err, "deleted documents may remain in the index")
+	f.requireSuccess("import", "--index", "outdated-first", latest)
+	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/outdated-first/_doc/deleted", "")
 }

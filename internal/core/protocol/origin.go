@@ -35,6 +35,8 @@ const (
 	MergeKeepsExisting
 	// MergeMayLowerVersion needs the same role as ConditionForce, because a client can construct any origin.
 	MergeMayLowerVersion
+	// MergeChecksRecord makes a purge check ask about the record of its key, instead of the whole shard.
+	MergeChecksRecord
 )
 
 // SetMerge makes w a merge of a record that has version. origin is empty if it is not known.

@@ -30,7 +30,9 @@ const (
 // target summarizes that shard's whole log.
 func Decide(write *protocol.Write, current *protocol.Document, target *partition.Summary) Decision {
 	offered, targetHistory := decodeOrigin(write.Origin), target.GetLineage()
-	if offered.seqNo == purgeCheckSeqNo {
+	if offered.seqNo == purgeCheckSeqNo && write.HasMergeOption(protocol.MergeChecksRecord) {
+		return decideRecordCheck(offered, current, target)
+	} else if offered.seqNo == purgeCheckSeqNo {
 		return decidePurgeCheck(offered, target)
 	}
 	if !current.IsStored() {

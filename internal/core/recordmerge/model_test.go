@@ -102,6 +102,9 @@ type model struct {
 	acceptedWrites    writeSet
 	unconfirmedLines  []offeredLine
 	mixesVersionTypes bool
+	// removalOrigin and unlistedKeys describe the last result of salvageCopies.
+	removalOrigin protocol.Origin
+	unlistedKeys  []protocol.Key
 	// lacksIDs gives half of the terms no id.
 	lacksIDs       bool
 	decisionCounts map[Decision]int
@@ -211,6 +214,7 @@ func (m *model) salvageCopies(sources []modelCopy, hasDamage bool) (file []offer
 		}
 	}
 	selector := NewSelector(copies)
+	m.removalOrigin, m.unlistedKeys = selector.NewRemovalOrigin(), nil
 	for keyIndex := range modelKeyCount {
 		key := getModelKey(keyIndex)
 		var records []Record
@@ -225,6 +229,9 @@ func (m *model) salvageCopies(sources []modelCopy, hasDamage bool) (file []offer
 		}
 		getWrites := func(r *Record) writeSet { return sources[r.CopyIndex].entries[r.SeqNo-1].writes }
 		selected := selector.SelectRecords(records)
+		if len(selected) == 0 {
+			m.unlistedKeys = append(m.unlistedKeys, key)
+		}
 		for _, s := range selected {
 			entry := sources[s.CopyIndex].entries[s.SeqNo-1]
 			if s.Offered == "" {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
@@ -12,6 +14,7 @@ import (
 // A deletion whose tombstone was purged has no line, so it cannot remove the document that an older copy still has. Each origin
 // therefore names its copy's purges, and a shard remembers the copies that were merged into it. If the older copy comes
 // second, its documents are conflicts. If it came first, or the shard continues it, the later copy's purge check reports that.
+// The import then offers a deletion for each stored key that a complete file lacks, and checks the others one by one.
 
 // purgeCheckSeqNo marks the origin of a merge that only asks about its copy's purges.
 const purgeCheckSeqNo = math.MaxUint64
@@ -25,6 +28,36 @@ func NewPurgeCheck(offered protocol.Origin) protocol.Origin {
 		return ""
 	}
 	return check.encodeOrigin()
+}
+
+// HashKey identifies a key of a salvaged file.
+func HashKey(key protocol.Key) uint64 { return xxh3.HashString(string(key)) }
+
+// GetExportID returns the same value for the origins and purge checks of one salvage command, and zero for the unknown origin.
+func GetExportID(offered protocol.Origin) uint64 { return decodeOrigin(offered).exportID }
+
+// NewRemovalOrigin returns the origin of a deletion of any key for which SelectRecords returns nothing. A copy with all its
+// records has then removed every write of that key through its purge horizon. The result is empty if no such copy has purged.
+func (s *Selector) NewRemovalOrigin() protocol.Origin {
+	var removal origin
+	for copyIndex, c := range s.copies {
+		if horizon := c.Summary.PurgeHorizon; c.HasAllRecords && horizon > removal.seqNo {
+			removal = origin{horizon, c.History.TruncateAfter(c.CommittedSeqNo), s.findPurgeHorizon(copyIndex), uint64(s.exportID)}
+		}
+	}
+	if removal.seqNo == 0 {
+		return ""
+	}
+	return removal.encodeOrigin()
+}
+
+// decideRecordCheck is decidePurgeCheck for one record, whose key the copy of check lacks.
+func decideRecordCheck(check origin, current *protocol.Document, target *partition.Summary) Decision {
+	isInherited := current.SeqNo <= countSharedEntries(target.GetLineage(), check.history) && current.SeqNo < check.purgeHorizon
+	if current.IsLive && (isInherited || check.mayHavePurgedDeletionOf(decodeOrigin(current.Origin))) {
+		return decidePurgeCheck(check, target)
+	}
+	return Conflict
 }
 
 func decidePurgeCheck(check origin, target *partition.Summary) Decision {

@@ -2,6 +2,7 @@ package documents
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"syncset/internal/core/lineage"
@@ -24,12 +25,12 @@ const (
 type mergeOptions struct {
 	origin protocol.Origin
 	// originVersionType is empty if the size of the version tells whether it is external.
-	originVersionType                                  string
-	storesMissing, prefersHigherVersion, keepsExisting bool
+	originVersionType                                                string
+	storesMissing, prefersHigherVersion, keepsExisting, checksRecord bool
 }
 
 // mergeParameters are the names that mergeOptions.setOption knows.
-var mergeParameters = []string{"origin", "origin_version_type", "store_missing", "prefer_higher_version", "keep_existing"}
+var mergeParameters = []string{"origin", "origin_version_type", "store_missing", "prefer_higher_version", "keep_existing", "check_record"}
 
 // setOption reports whether name is one of mergeParameters, and whether its value is valid.
 func (o *mergeOptions) setOption(name, value string) (isKnown bool, err error) {
@@ -46,6 +47,8 @@ func (o *mergeOptions) setOption(name, value string) (isKnown bool, err error) {
 		o.prefersHigherVersion, err = parseBool(name, value)
 	case "keep_existing":
 		o.keepsExisting, err = parseBool(name, value)
+	case "check_record":
+		o.checksRecord, err = parseBool(name, value)
 	default:
 		return false, nil
 	}
@@ -65,6 +68,7 @@ func (o *mergeOptions) applyTo(write *protocol.Write, version uint64) {
 	}
 	write.SetMergeOption(protocol.MergeHasExternalVersion, IsExternalVersion(o.originVersionType, version))
 	write.SetMergeOption(protocol.MergePrefersHigherVersion, o.prefersHigherVersion)
+	write.SetMergeOption(protocol.MergeChecksRecord, o.checksRecord)
 	write.SetMergeOption(protocol.MergeKeepsExisting, o.keepsExisting)
 	if o.keepsExisting && write.Action == protocol.ActionIndex {
 		write.Action = protocol.ActionCreate // A primary of release 0.5.0 ignores the option.
@@ -104,6 +108,13 @@ func AppendSalvagedLine(output []byte, stored *protocol.Document, origin protoco
 // AppendUnconfirmedLine is AppendSalvagedLine for a record that may never have committed, or may have been removed. origin can be empty.
 func AppendUnconfirmedLine(output []byte, stored *protocol.Document, origin protocol.Origin) []byte {
 	return append(openSalvagedLine(output, stored, origin), `,"_unconfirmed":true}`+"\n"...)
+}
+
+// AddRemovalProof adds a result of Selector.NewRemovalOrigin to line, which is the last of a salvaged file. keyChecksum is
+// the sum of recordmerge.HashKey over all lines. Release 0.5.0 ignores these members.
+func AddRemovalProof(line []byte, origin protocol.Origin, keyChecksum uint64) []byte {
+	line = recordmerge.AppendOriginText(append(reopenLine(line), `,"fields":{"_removal_origin":"`...), origin)
+	return fmt.Appendf(line, `","_key_checksum":"%d"}}`+"\n", keyChecksum)
 }
 
 func openSalvagedLine(output []byte, stored *protocol.Document, origin protocol.Origin) []byte {

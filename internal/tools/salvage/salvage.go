@@ -85,17 +85,24 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 		return result, errors.Join(fmt.Errorf("no --data-dir has a copy with --shard-id %d", shard), s.skipped)
 	}
 	selector, buffered := recordmerge.NewSelector(s.copies), bufio.NewWriter(output)
+	var lastLine []byte
+	var keyChecksum uint64
 	err = s.visitKeys(func(records []recordmerge.Record) {
 		for _, selected := range selector.SelectRecords(records) {
+			_, _ = buffered.Write(lastLine) // Flush returns the error.
 			if result.DocumentCount++; selected.Offered != "" {
-				s.value = documents.AppendSalvagedLine(s.value[:0], &selected.Document, selected.Offered)
+				lastLine = documents.AppendSalvagedLine(lastLine[:0], &selected.Document, selected.Offered)
 			} else {
-				s.value = documents.AppendUnconfirmedLine(s.value[:0], &selected.Document, selected.UncommittedOrigin)
+				lastLine = documents.AppendUnconfirmedLine(lastLine[:0], &selected.Document, selected.UncommittedOrigin)
 				result.UnconfirmedCount++
 			}
-			_, _ = buffered.Write(s.value) // Flush returns the error.
+			keyChecksum += recordmerge.HashKey(selected.Key)
 		}
 	})
+	if removal := selector.NewRemovalOrigin(); removal != "" && lastLine != nil && err == nil && s.skipped == nil {
+		lastLine = documents.AddRemovalProof(lastLine, removal, keyChecksum)
+	}
+	_, _ = buffered.Write(lastLine)
 	result.HasUnlistedPurges = result.DocumentCount == 0 && slices.ContainsFunc(s.copies, func(c recordmerge.Copy) bool { return c.Summary.PurgeHorizon != 0 })
 	return result, errors.Join(err, buffered.Flush())
 }

@@ -219,6 +219,20 @@ func TestOutdatedCopyRevivesNothingThatAnIntactCopyHasPurged(t *testing.T) {
 	assertRecords(t, "+a? +b?", outdated, latest)
 }
 
+func TestOnlyTheLastLineOfUndamagedCopiesProvesRemovals(t *testing.T) {
+	entries := parseEntries("term1 +a +b -c purge")
+	intact, damaged := createCopy(t, entries, 5, &protocol.Shard{}), createCopy(t, entries, 5, &protocol.Shard{})
+	paths, err := filepath.Glob(filepath.Join(damaged, "engine", "*.sst"))
+	requireNoError(t, err)
+	requireNoError(t, os.Truncate(paths[0], 1))
+	for expectedCount, directories := range [][]string{{intact, damaged}, {intact}} {
+		lines, _ := exportLines(t, directories...)
+		if count := strings.Count(strings.Join(lines, ""), "_removal_origin"); count != expectedCount || strings.Contains(lines[0], "_removal_origin") {
+			t.Errorf("lines=%q, expected %d proofs, on the last line", lines, expectedCount)
+		}
+	}
+}
+
 func TestLineageEndsAtAGapThatCanHideATerm(t *testing.T) {
 	entries := parseEntries("term1 +a +b +c term2 +d term3 +e")
 	flushed := lineage.Lineage{}.AppendEntries(entries[:2])

@@ -31,6 +31,7 @@ func (e *envelope) readMember(name string, value gjson.Result, parsed *record) {
 		if nested := value.Get("_routing"); nested.Exists() {
 			e.routing = nested
 		}
+		parsed.removalOrigin, parsed.keyChecksum = value.Get("_removal_origin").Str, value.Get("_key_checksum").Uint()
 		if origin := value.Get("_origin"); origin.Exists() || value.Get("_restored_from").Exists() {
 			e.origin, e.versionType, parsed.kind = origin, value.Get("_version_type"), kindRestored
 		}

@@ -38,6 +38,8 @@ type ImportOptions struct {
 	InputSize int64
 	// OnRejected is called for each line that is not imported, one call at a time.
 	OnRejected func(lineNumber int, reason error)
+	// OnUnlisted, if set, is called for each stored document to which an ErrPurgedDeletions refers. routing can be empty.
+	OnUnlisted func(id, routing string)
 }
 
 // ImportResult counts the non-blank lines of an import by outcome.
@@ -50,6 +52,8 @@ type ImportResult struct {
 	Rejected   int `json:"rejected"`
 	// Kept documents already existed in an import with KeepsExisting, or by a user who may not read them.
 	Kept int `json:"kept,omitempty"`
+	// Deleted documents have no line. They came from an older copy, and the salvaged copy has removed them.
+	Deleted int `json:"deleted,omitempty"`
 }
 
 type importer struct {
@@ -64,6 +68,8 @@ type importer struct {
 	unappliedChanges []unappliedChange
 	// purgeChecks belongs to dispatchLines. It has a record for each result of recordmerge.NewPurgeCheck.
 	purgeChecks map[protocol.Origin]record
+	// salvagedKeys belongs to dispatchLines too.
+	salvagedKeys salvagedKeys
 	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
 	lacksWriteRole atomic.Bool
 	// restoredTerms maps the name of an index to the result of fetchRestoredTerm, which few imports need.
@@ -111,7 +117,8 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 	if readError != nil {
 		return m.result, readError
 	}
-	return m.result, m.sendPurgeChecks(ctx)
+	err = m.sendPurgeChecks(ctx)
+	return m.result, err
 }
 
 // dispatchLines passes each line that is to be sent to one of queues.
@@ -148,6 +155,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 				"import the file into an empty index without that flag, and then import that index's export with it", lines.lineNumber)
 		}
 		if parsed.lineNumber = lines.lineNumber; err == nil {
+			m.salvagedKeys.addLine(&parsed)
 			err = m.prepareRecord(&parsed, &previous)
 		}
 		if errors.Is(err, errChangeOvertaken) {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,26 +32,50 @@ func (m *importer) addPurgeCheck(r record) {
 	}
 }
 
-// sendPurgeChecks returns ErrPurgedDeletions if a shard may hold documents that a salvaged copy has deleted without leaving a line.
+// sendPurgeChecks returns ErrPurgedDeletions if a shard may still hold documents that a salvaged copy has deleted without leaving a line.
 func (m *importer) sendPurgeChecks(ctx context.Context) error {
+	failedChecks := map[uint64][]record{}
 	for _, check := range m.purgeChecks {
-		var result error
-		err := m.retryOperation(ctx, func() error {
-			results, err := m.sendBulk(ctx, []record{check})
-			if err != nil {
-				return err
-			} else if result = results[0]; result != nil && client.GetStatusCode(result) != http.StatusConflict {
-				return result
-			}
-			return nil
-		})
+		results, err := m.sendMerges(ctx, []record{check})
 		if err != nil {
 			return fmt.Errorf("check the purged deletions of the copy of line %d: %w", check.lineNumber, err)
 		}
-		if statusError, hasStatus := errors.AsType[*client.StatusError](result); hasStatus && statusError.Type == documents.SupersededErrorType {
-			return fmt.Errorf("%w: the copy of line %d has purged tombstones, and the index has documents from an older copy of that shard; "+
-				"delete those of them that this file has no line for, and that no client has written since", ErrPurgedDeletions, check.lineNumber)
+		if isSuperseded(results[0]) {
+			exportID := parseExportID(check.origin)
+			failedChecks[exportID] = append(failedChecks[exportID], check)
 		}
 	}
-	return nil
+	var reports []error
+	for exportID, checks := range failedChecks {
+		const remedy = "delete those that the whole file of that copy has no line for, unless a client has written them since, or they were unreadable there"
+		report := fmt.Errorf("%w: the copy of line %d has purged tombstones, and the index has documents from an older copy of that shard", ErrPurgedDeletions, checks[0].lineNumber)
+		if remainingCount, err := m.resolveUnlistedDocuments(ctx, checks, exportID); err != nil {
+			reports = append(reports, fmt.Errorf("%w; %s; the import could not list them: %w", report, remedy, err))
+		} else if remainingCount > 0 {
+			reports = append(reports, fmt.Errorf("%w; of the %d that are listed above, %s", report, remainingCount, remedy))
+		}
+	}
+	return errors.Join(reports...)
+}
+
+// sendMerges returns nil or a conflict for each of records, which must fit in one request.
+func (m *importer) sendMerges(ctx context.Context, records []record) (results []error, err error) {
+	if len(records) == 0 {
+		return nil, nil
+	}
+	err = m.retryOperation(ctx, func() (err error) {
+		results, err = m.sendBulk(ctx, records)
+		for _, result := range results {
+			if client.GetStatusCode(result) != http.StatusConflict {
+				err = cmp.Or(err, result)
+			}
+		}
+		return err
+	})
+	return results, err
+}
+
+func isSuperseded(result error) bool {
+	statusError, hasStatus := errors.AsType[*client.StatusError](result)
+	return hasStatus && statusError.Type == documents.SupersededErrorType
 }

@@ -42,6 +42,11 @@ type record struct {
 	// origin and versionType are the line's _origin and _version_type, or empty.
 	origin, versionType string
 	hasVersion          bool
+	// removalOrigin and keyChecksum are the arguments of documents.AddRemovalProof, on the last line of a salvaged file.
+	removalOrigin string
+	keyChecksum   uint64
+	// checksRecord makes a purge check ask about the record of its key.
+	checksRecord bool
 	// isDeletion is set for a tombstone, which has no source.
 	isDeletion bool
 	// wasVersionLowered is set if an earlier record of the key had a higher version.
