@@ -25,8 +25,9 @@ DELETION_INTERVAL_SECONDS = 20  # With the 30 s that a page can take, it is belo
 UNKNOWN_SEQ_NO = 2**62  # Every later restore fetches such a row again.
 # An index's generation counts the moves of the alias before it. The column shard is generation * GENERATION_STRIDE + the shard's number.
 GENERATION_STRIDE = 1_000_000
+VERSION_STRIDE = 10**15  # Each generation adds it to the search version, so a later index wins even over another database's counter.
 TOO_LARGE: JSONObject = {"status": 413, "error": {"type": "request_too_large"}}  # The body of a 413 may be empty, or a proxy's HTML.
-SCHEMA = """
+SCHEMA = f"""
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS indices (generation PRIMARY KEY, name, shard_count);
     INSERT OR IGNORE INTO indices VALUES (0, 'scans', NULL);
@@ -38,6 +39,9 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS search_outbox (shard, routing, id, version, source, rejection, PRIMARY KEY (shard, routing, id));
     CREATE TABLE IF NOT EXISTS keys_in_doubt (shard, routing, id, deletion_version, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS unsent_changes ON search_outbox (shard) WHERE rejection IS NULL;
+    CREATE INDEX IF NOT EXISTS later_documents_by_key ON documents (routing, id, shard) WHERE shard >= {GENERATION_STRIDE};
+    CREATE INDEX IF NOT EXISTS search_outbox_by_key ON search_outbox (routing, id);
+    CREATE INDEX IF NOT EXISTS keys_in_doubt_by_key ON keys_in_doubt (routing, id);
     CREATE VIEW IF NOT EXISTS rejected_documents AS SELECT routing, id, rejection FROM search_outbox WHERE rejection IS NOT NULL;
     DROP VIEW IF EXISTS invoices;
     CREATE VIEW invoices AS SELECT customer, count(*) AS scans
@@ -171,13 +175,27 @@ class Consumer:
         rows = [build_row(shard, key, change) for (shard, key), change in latest.items()]
         self.database.executemany("REPLACE INTO documents VALUES (?, ?, ?, ?, ?, ?)", rows)
         self.database.executemany("DELETE FROM unconfirmed_keys WHERE (shard, routing, id) = (?, ?, ?)", [row[:3] for row in rows])
-        if not latest or self.search_client is None:
-            return
-        [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version")
-        self.database.executemany(
-            "REPLACE INTO search_outbox VALUES (?, ?, ?, ?, ?, NULL)",
-            [(shard, *key, version, encode_json(change["_source"]) if "_source" in change else None) for (shard, key), change in latest.items()],
-        )
+        if latest and self.search_client is not None:
+            self.fill_outbox(latest)
+
+    def fill_outbox(self, changes: dict[tuple[int, Key], JSONObject]) -> None:
+        """The latest index that has a key decides about its copy, in whatever order the processes read the indices.
+
+        A former index's unanswered request can still arrive, so its key is in doubt in this index too.
+        """
+        [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version + ?", (self.generation * VERSION_STRIDE,))
+        later_query = f"SELECT 1 FROM documents WHERE (routing, id) = (?, ?) AND shard >= ? AND shard >= {GENERATION_STRIDE}"  # The constant selects the index.
+        former_condition = "WHERE (routing, id) = (?, ?) AND shard < ?"
+        for (shard, key), change in changes.items():
+            if self.database.execute(later_query, (*key, self.shard_offset + GENERATION_STRIDE)).fetchall():
+                continue
+            if self.generation > 0:
+                for table in ("keys_in_doubt", "search_outbox"):
+                    statement = f"INSERT OR IGNORE INTO keys_in_doubt SELECT ?, routing, id, NULL FROM {table} {former_condition}"
+                    self.database.execute(statement, (shard, *key, self.shard_offset))
+                    self.database.execute(f"DELETE FROM {table} {former_condition}", (*key, self.shard_offset))
+            source = encode_json(change["_source"]) if "_source" in change else None
+            self.database.execute("REPLACE INTO search_outbox VALUES (?, ?, ?, ?, ?, NULL)", (shard, *key, version, source))
 
     def commit_changes(self, is_repetition: bool = False) -> None:
         """Commits the transaction, and then sends the outbox to the search cluster. is_repetition means that it may have been sent before."""
@@ -317,8 +335,7 @@ class Consumer:
 def follow_indices(database: sqlite3.Connection, client: Client, search_client: Client | None, shard_numbers: range, is_repair: bool) -> None:
     """Follows the index scans, or every index that the alias scans has named. Runs forever, unless is_repair is set.
 
-    A former index is read first, so that the search cluster gets the next one's version of a copied document last.
-    It is also read later, because a write that was in flight during the move can still reach it.
+    It goes on reading a former index, because a write that was in flight during the move can still reach that.
     """
     consumers: list[Consumer] = []
     while True:

@@ -2,7 +2,10 @@ package transfer
 
 import (
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
@@ -106,4 +109,77 @@ func TestConsumerReadsAllNewShardsWithoutARecordedShardCount(t *testing.T) {
 			}
 		})
 	}
+}
+
+// requireSearchCopy compares the number of documents that the search cluster has for each customer.
+func (f *consumerFixture) requireSearchCopy(expected map[string]int) {
+	f.t.Helper()
+	counts := map[string]int{}
+	for _, hit := range f.scrollHits("scans-search") {
+		counts[hit.Get("_source.customer").Str]++
+	}
+	if !maps.Equal(counts, expected) {
+		f.t.Fatalf("the search cluster has %v, expected %v", counts, expected)
+	}
+}
+
+func TestLateConsumerOfAFormerIndexKeepsNewerSearchCopies(t *testing.T) {
+	for name, databaseName := range map[string]string{"shared database": "search.db", "own database": "second.db"} {
+		t.Run(name, func(t *testing.T) {
+			f := startAliasFixture(t)
+			catchUpSecond := func() {
+				command := f.newConsumers("1")[1]
+				command.Args[len(command.Args)-1] = databaseName
+				f.runUntilCaughtUp(command)
+			}
+			f.runUntilCaughtUp(f.newConsumers("0")[1])
+			for range 3 { // The second process's version counter gets ahead.
+				f.writeScans("scans", 0, 40, `{"customer":"former"}`)
+				catchUpSecond()
+			}
+			f.writeScans("scans", 0, 60, `{"customer":"former"}`)
+			f.moveAlias("scans-2")
+			f.writeScans("scans", 0, 40, `{"customer":"latest"}`)
+			f.runUntilCaughtUp(f.newConsumers("0")[1])
+			catchUpSecond()
+			f.requireSearchCopy(map[string]int{"latest": 40, "former": 20})
+		})
+	}
+}
+
+func TestLateConsumerOfAFormerIndexRevivesNoDeletedSearchCopy(t *testing.T) {
+	f := startAliasFixture(t)
+	f.runUntilCaughtUp(f.newConsumers("0")[1])
+
+	// The second process exits with unanswered changes in its outbox, and has not read the next ones.
+	f.writeScans("scans", 0, 20, `{"customer":"unanswered"}`)
+	heldBodies := make(chan []byte, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		heldBodies <- body
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	defer proxy.Close()
+	command := f.newConsumers("1")[1]
+	command.Env = append(command.Env, "SEARCH_URL="+proxy.URL)
+	if output, _ := command.CombinedOutput(); len(heldBodies) == 0 {
+		t.Fatalf("the consumer has sent no request: %s", output)
+	}
+	f.writeScans("scans", 20, 40, `{"customer":"unread"}`)
+
+	f.moveAlias("scans-2")
+	f.writeScans("scans", 0, 40, `{"customer":"latest"}`)
+	f.writeScans("scans", 0, 40, "")
+	f.runUntilCaughtUp(f.newConsumers("0")[1])
+	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans-search?timeout=2m", "") // Like index.gc_deletes, this forgets the deletions' versions.
+	f.RequireIndex("scans-search", 1, 0)
+	f.runUntilCaughtUp(f.newConsumers("1")[1])
+	f.requireSearchCopy(nil)
+
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans-search/_bulk?timeout=60s", string(<-heldBodies))
+	if len(f.scrollHits("scans-search")) == 0 {
+		t.Fatal("the late request has revived no document")
+	}
+	f.runUntilCaughtUp(f.newConsumers("0")[1])
+	f.requireSearchCopy(nil)
 }
