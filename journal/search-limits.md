@@ -45,6 +45,12 @@ It checks the peak resident memory, and the CPU time after the timeout. For a bu
 |---|---|
 | Before the fixes, 80 requests | Nine failures: up to 443 MiB, and 3.2 s after a timeout. Three are among the 30 requests that CI sends |
 | 5 minutes after the first fixes, 284 requests | Four failures, all [mapping updates](bugs/mapping-updates-exceed-budget.md), which I had expected to be covered by the reservation for their bodies |
+| 30 minutes on 3 cores of a busy machine, seeds 10,000 to 11,841 | No exit, and a peak of 176 MiB. Statuses: 851 of 200, 591 of 400, 20 of 404, 40 of 413, 9 of 500 (mapping updates that timed out) and 331 of 503. **Two failures** of time, with 1.01 and 1.06 s |
+| After the fix of those, 130 requests and CI's 30 | No failure: at most 159 MiB, and 0.40 s after a timeout |
+
+Both failures, and four earlier maxima from 0.77 to 1.00 s, were pages of 10,000 hits with `stored_fields=*` in an index with 56 aliases. My new code resolved each alias again for each hit, and the filter deadline undercounted that.
+A request now resolves its stored fields once (`TestStoredFieldsAreResolvedOnceForAllHits`). Seeds 10,502 and 10,811 then got a 200 with at most 0.01 s. The two failed seeds pass too, but reached their timeout, perhaps before the hits.
+The 30 minutes were not repeated after that fix, the reservation for creations, the timeout of shard scans and the recovery in updates.
 
 I also expected a panic in a streamed response to end the process, and wrote a `recover` for it. Its test passed without that, because fasthttp has one.
 
