@@ -172,6 +172,21 @@ var fixedParameters = [][2]string{
 	{"format", dates.DefaultFormat}, {"null_value", ""}, {"normalizer", ""}, {"scaling_factor", ""}, {"enabled", "true"},
 }
 
+// requiredParameters have their defaults. As in OpenSearch, an update cannot reset one by omitting it, because stored
+// values would vanish from searches.
+var requiredParameters = [][2]string{{"format", dates.DefaultFormat}, {"locale", ""}, {"print_format", ""}, {"store", "false"}}
+
+// checkRequiredParameters returns an error if updated omits one that is not at its default in stored.
+func checkRequiredParameters(stored, updated *node) error {
+	for _, parameter := range requiredParameters {
+		name, defaultValue := parameter[0], parameter[1]
+		if before := cmp.Or(gjson.Get(stored.definition, name).String(), defaultValue); before != defaultValue && !gjson.Get(updated.definition, name).Exists() {
+			return fmt.Errorf("field [%s] has the parameter [%s] with the value [%.200s], which its new definition must not omit", updated.getPath(), name, before)
+		}
+	}
+	return nil
+}
+
 func isSupportedFormat(text string) bool {
 	_, err := dates.ParseFormat(text)
 	return err == nil
@@ -215,6 +230,11 @@ func (m *Mappings) CheckUpdate(update *Mappings) error {
 			if before != after && !isKept && (name != "format" || isSupportedFormat(before)) {
 				return fmt.Errorf("parameter [%s] of field [%s] cannot change from [%s] to [%s]", name, updated.getPath(), before, after)
 			}
+		}
+		if isContainer(stored.fieldType) {
+			continue // Update merges its parameters.
+		} else if err := checkRequiredParameters(stored, updated); err != nil {
+			return err
 		}
 	}
 	return m.checkAliases(update)

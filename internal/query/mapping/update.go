@@ -13,13 +13,14 @@ import (
 )
 
 // Update merges the body of a _mapping request into stored. As in OpenSearch, objects are merged, and any other field that
-// the body defines again keeps only its multi-fields. The result defines each field once, in nested properties unless it is large.
+// the body defines again keeps only its multi-fields. It also keeps an omitted copy_to, since OpenSearch keeps the copied values.
+// The result defines each field once, in nested properties unless it is large.
 func Update(stored, update []byte) []byte {
 	return mergeMappings(stored, update, true)
 }
 
 // Override merges the mappings of a create request into those of its template. It is Update, except that a field that is
-// defined again loses its multi-fields too.
+// defined again loses its multi-fields and copy_to too.
 func Override(template, overrides []byte) []byte {
 	return mergeMappings(template, overrides, false)
 }
@@ -84,6 +85,9 @@ func (f *mergedField) mergeDefinition(definition gjson.Result, isContainer, keep
 			field, childDepth := f.addChild(childName.Str, depth+1)
 			field.mergeDefinition(child, isContainerDefinition(child), keepsMultiFields, childDepth)
 		}
+	}
+	if targets := gjson.GetBytes(f.parameters, "copy_to"); !isContainer && targets.Exists() && !definition.Get("copy_to").Exists() {
+		parameters = append(append(appendSeparator(parameters), `"copy_to":`...), targets.Raw...)
 	}
 	if parameters = append(parameters, '}'); isContainer && len(f.parameters) > 0 {
 		parameters, _ = document.Merge(f.parameters, parameters)
