@@ -9,7 +9,7 @@ A write is never refused for its type, so a value that the parser misreads [sile
 | Option | Why not, or why |
 |---|---|
 | Correct the translation to Go's layouts | Rejected by reasoning. A layout has no optional minutes, sections, signed years, adjacent fields or literal digits, and accepts text that Java refuses, so each case needed a retry or a check |
-| **Interpret the pattern** | Chosen. One list of elements parses and prints. The named formats are patterns too, with ranges of widths, which replaced the separate ISO parser and the lenient layouts |
+| **Interpret the pattern** | Chosen. One list of elements parses and prints. The named formats are patterns too, with ranges of widths |
 
 The named formats follow what the formatters of OpenSearch 3.5.0 print as their structure. The test lets OpenSearch print random dates in 70 formats, varies those texts, and compares each document's value, and ranges and buckets.
 
@@ -32,7 +32,7 @@ Each of these was written from Java's documentation first, and corrected by the 
 - A query may compare a `byte` with 1000, and an `unsigned_long` with -1. The first test missed those 400s, because it searched only for values that a document could have.
 
 syncset follows OpenSearch in all of these. It does not where OpenSearch contradicts itself: that ignores `time_zone` for `basic_date`, finds nothing below the highest `unsigned_long`, and compares a bound with over 15 digits partly as a double.
-Release 0.5.0 read some values that OpenSearch refuses, such as a `date_time` without a fraction. Those are still read, after all alternatives have failed, so that they do not vanish from searches.
+Release 0.5.0 read some values that OpenSearch refuses, such as a `date_time` without a fraction. Its parsers still read those, after all alternatives have failed, so that they [do not vanish from searches](bugs/dates-vanish-after-upgrade.md).
 
 ## Stored postings
 

@@ -14,6 +14,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/query/dates"
+	"syncset/internal/testutil"
 )
 
 // dateFormats has every supported name, every supported run of pattern letters, and some alternatives that overlap.
@@ -85,9 +87,9 @@ func (c *valueComparison) storeValues(field string, values []string) (isAccepted
 	return isAccepted
 }
 
-// compareValues requires the same sort value for each accepted document, and none for the others unless isLenient.
+// compareValues requires the same sort value for each accepted document, and none for the others unless mayRead allows it.
 // It then deletes those others from syncset.
-func (c *valueComparison) compareValues(field, description string, values []string, isAccepted []bool, isLenient bool) {
+func (c *valueComparison) compareValues(field, description string, values []string, isAccepted []bool, mayRead func(text string) bool) {
 	body := fmt.Sprintf(`{"size":1000,"_source":false,"sort":[%q],"query":{"bool":{"filter":[{"term":{"_routing":%[1]q}},{"exists":{"field":%[1]q}}]}}}`, field)
 	listSortValues := func(client *apitest.Client) map[string]string {
 		sortValues := map[string]string{}
@@ -100,7 +102,7 @@ func (c *valueComparison) compareValues(field, description string, values []stri
 	var deletions []byte
 	for i, value := range values {
 		id := fmt.Sprint(field, "-", i)
-		if gjson.Parse(actual[id]).String() != gjson.Parse(expected[id]).String() && (isAccepted[i] || !isLenient) {
+		if gjson.Parse(actual[id]).String() != gjson.Parse(expected[id]).String() && (isAccepted[i] || !mayRead(gjson.Parse(value).String())) {
 			c.t.Errorf("%s: %s has the value [%s], expected [%s]; isAccepted=%t", description, value, actual[id], expected[id], isAccepted[i])
 		}
 		if !isAccepted[i] {
@@ -169,8 +171,8 @@ func (c *valueComparison) mutateDate(text string) string {
 	return c.pickText(strings.ToLower(text), strings.Replace(text, "T", " ", 1), text+" ")
 }
 
-// lenientFormats also read some values that OpenSearch refuses. So does a list of alternatives, after an impossible day in one.
-var lenientFormats = regexp.MustCompile(`^(basic_)?date_time$|second_(fraction|millis)$|^date_optional_time|nanos$|^epoch|rfc3339|MMMM|LLLL|EEEE|\|\|`)
+// lenientFormats read some values that OpenSearch refuses, beyond those of release 0.5.0. So does a list of alternatives, after an impossible day in one.
+var lenientFormats = regexp.MustCompile(`^epoch|rfc3339|MMMM|LLLL|EEEE|\|\|`)
 
 // TestDifferentialDateFormats has OpenSearch print random dates in each format, and varies those texts. It compares the printed
 // texts, the values of documents, and the ranges that the texts bound.
@@ -213,7 +215,11 @@ func TestDifferentialDateFormats(t *testing.T) {
 		c.reference.RequireStatus(200, "POST "+c.index+"/_refresh", "")
 		for i, format := range dateFormats {
 			field, values := fmt.Sprint("v", i), valuesByFormat[format]
-			c.compareValues(field, format, values, isAcceptedByFormat[format], lenientFormats.MatchString(format))
+			parsed, err := dates.ParseFormat(format)
+			testutil.RequireNoError(c.t, err)
+			c.compareValues(field, format, values, isAcceptedByFormat[format], func(text string) bool {
+				return lenientFormats.MatchString(format) || parsed.HasFallbackFor(text)
+			})
 			for count, number := 0, 0; count < rangeCount && number < len(values); number += 1 + c.IntN(len(values)/rangeCount) {
 				// With a negative number, OpenSearch's lte excludes that number.
 				if bound := gjson.Parse(values[number]).String(); isAcceptedByFormat[format][number] && !strings.HasPrefix(bound, "-") {
@@ -271,7 +277,7 @@ func TestDifferentialValues(t *testing.T) {
 		c.reference.RequireStatus(200, "POST "+c.index+"/_refresh", "")
 		for i, definition := range definitions {
 			field, values := fmt.Sprint("v", i), valuesByField[i]
-			c.compareValues(field, definition, values, isAcceptedByField[i], lenientTypes.MatchString(definition))
+			c.compareValues(field, definition, values, isAcceptedByField[i], func(string) bool { return lenientTypes.MatchString(definition) })
 			for count, number := 0, 0; count < searchCount && number < len(values); number++ {
 				if !unreliableBounds.MatchString(values[number]) {
 					filter := c.pickText(fmt.Sprintf(`{"term":{%q:%s}}`, field, values[number]), fmt.Sprintf(`{"range":{%q:{%q:%s}}}`, field, c.pickComparison(), values[number]))

@@ -2,7 +2,6 @@ package dates
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -78,7 +77,7 @@ func TestEvaluateMath(t *testing.T) {
 }
 
 func TestUnsupportedFormatsAndZonesAreRefused(t *testing.T) {
-	for _, format := range []string{"", "yyyy||", "week_date", "HH:mm", "yyyy-DDD", "yy-MM", "yyyy-dd", "YYYY-MM-dd", "yyyy]", "yyyy'", "yyyy{1,2}", "yyyy z", "yyyy-MM-ddd", "yyyy SSSSSSSSSS"} {
+	for _, format := range []string{"", "yyyy||", "week_date", "HH:mm", "yyyy-DDD", "yy-MM", "yyyy-dd H", "YYYY-MM-dd", "yyyy]", "yyyy'at", "yyyy{1,2}", "yyyy z", "yyyy-MM-ddd", "yyyy SSSSSSSSSS"} {
 		if _, err := ParseFormat(format); err == nil {
 			t.Errorf("format %q was accepted", format)
 		}
@@ -91,7 +90,7 @@ func TestUnsupportedFormatsAndZonesAreRefused(t *testing.T) {
 }
 
 func TestNamedFormatsCompile(t *testing.T) {
-	for _, texts := range append(slices.Collect(maps.Values(namedPatterns)), slices.Collect(maps.Values(fallbackPatterns))) {
+	for _, texts := range namedPatterns {
 		for _, text := range texts {
 			_, err := compilePattern(text, true)
 			testutil.RequireNoError(t, err)

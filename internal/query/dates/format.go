@@ -2,7 +2,6 @@ package dates
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -20,6 +19,8 @@ type Format struct {
 	text         string
 	printer      notation
 	alternatives []notation
+	// fallbacks are the last of alternatives.
+	fallbacks []notation
 }
 
 // notation is one way to write a date.
@@ -35,41 +36,58 @@ func ParseFormat(text string) (*Format, error) {
 		return nil, fmt.Errorf("date format has %d bytes, expected at most %d", len(text), maxFormatLength)
 	}
 	format := &Format{text: text}
-	var fallbacks []notation
 	// Elasticsearch 6 marked the patterns of java.time with a leading 8.
 	for name := range strings.SplitSeq(strings.TrimPrefix(text, "8"), "||") {
-		notations := findNamedFormat(name)
-		if notations == nil {
-			compiled, err := compilePattern(name, false)
-			if err != nil {
-				return nil, err
-			}
-			notations = []notation{compiled, compiled}
-		}
-		if fallback, hasFallback := fallbackPatterns[name]; hasFallback {
-			compiled, _ := compilePattern(fallback, true)
-			fallbacks = append(fallbacks, compiled)
+		notations, fallback, err := compileAlternative(name)
+		if err != nil {
+			return nil, err
+		} else if fallback != nil {
+			format.fallbacks = append(format.fallbacks, fallback)
 		}
 		if format.alternatives = append(format.alternatives, notations[1:]...); format.printer == nil {
 			format.printer = notations[0]
 		}
 	}
-	format.alternatives = append(format.alternatives, fallbacks...)
+	format.alternatives = append(format.alternatives, format.fallbacks...)
 	return format, nil
 }
 
-var version5PatternExpression = regexp.MustCompile(`^(yyyy|uuuu|M{1,4}|dd?|E{1,4}|HH|hh?|a|mm?|ss?|[.,]S+|X{1,3}|xxx?|Z{1,3}|[-/:.,+ ]|'[-/:.,+ TZ]+')*$`)
-var version5ExcludedExpression = regexp.MustCompile(`(^|[^E])EE($|[^E])|[.,](S{4,5}|S{7,8})($|[^S])|XXXX|xxxx|ZZZZ|''`)
+// compileAlternative returns the notation that prints, and then those that parse. fallback, unless nil, reads the values
+// that release 0.5.0 read although OpenSearch refuses them. It applies if no alternative of the format matches.
+func compileAlternative(name string) (notations []notation, fallback notation, err error) {
+	if layout := compileLayout(name); layout != nil {
+		fallback = layout
+	} else if strings.TrimPrefix(name, "strict_") == "date_optional_time" || name == "strict_date_optional_time_nanos" || name == "iso8601" {
+		fallback = isoFormat{isStrict: name != "date_optional_time"}
+	}
+	if notations = findNamedFormat(name); notations != nil {
+		return notations, fallback, nil
+	}
+	compiled, err := compilePattern(name, false)
+	switch {
+	case err == nil:
+		return []notation{compiled, compiled}, fallback, nil
+	case fallback != nil: // Stored mappings may have a pattern such as yyyy-mm-dd, which has a day but no month.
+		return []notation{fallback, fallback}, nil, nil
+	}
+	return nil, nil, err
+}
 
 // IsKnownToVersion5 reports whether release 0.5.0 accepts the format.
 func (f *Format) IsKnownToVersion5() bool {
 	for name := range strings.SplitSeq(f.text, "||") {
 		isKnownName := getNamedFormats()[name] != nil && name != "rfc3339_lenient"
-		if !isKnownName && (!version5PatternExpression.MatchString(name) || version5ExcludedExpression.MatchString(name)) {
+		if !isKnownName && compileLayout(name) == nil {
 			return false
 		}
 	}
 	return true
+}
+
+// HasFallbackFor reports whether the rules of release 0.5.0 read text, so that it has a value even if OpenSearch refuses it.
+func (f *Format) HasFallbackFor(text string) bool {
+	_, isValid := (&Format{alternatives: f.fallbacks}).ParseDate(text)
+	return isValid
 }
 
 // GetAlternativeCount returns the most attempts that ParseDate makes.

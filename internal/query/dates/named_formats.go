@@ -54,7 +54,6 @@ const (
 	namedFraction           = ".S{1,9}"
 	optionalFraction        = "[.S{1,9}][,S{1,9}]"
 	optionalZone            = "[VV][X]"
-	optionalOffset          = "[XXX][X]"
 	isoPrinter              = strictSecond + ".SSSXXX"
 )
 
@@ -98,19 +97,6 @@ var namedPatterns = map[string][]string{
 // resolverStyles has the names that are not styleStrict, despite their prefix.
 var resolverStyles = map[string]resolverStyle{
 	"strict_date": styleLenient, "strict_date_hour": styleSmart, "strict_date_hour_minute": styleSmart, "strict_date_hour_minute_second": styleSmart,
-}
-
-// fallbackPatterns accept values that OpenSearch refuses, such as a date_time without a fraction, because stored documents
-// may have them. They apply if no alternative of a format matches.
-var fallbackPatterns = map[string]string{
-	"basic_date_time":                         basicSecond + optionalFraction + optionalOffset,
-	"date_hour_minute_second_fraction":        lenientMinute + ":s{1,2}" + optionalFraction,
-	"date_hour_minute_second_millis":          lenientMinute + ":s{1,2}" + optionalFraction,
-	"date_optional_time":                      lenientDate + "'T'H{1,2}" + optionalZone,
-	"date_time":                               lenientMinute + ":s{1,2}" + optionalFraction + optionalOffset,
-	"strict_date_hour_minute_second_fraction": strictSecond + optionalFraction,
-	"strict_date_hour_minute_second_millis":   strictSecond + optionalFraction,
-	"strict_date_optional_time_nanos":         strictDate + "'T'HH[:mm]" + optionalZone,
 }
 
 // getNamedFormats returns the notation that prints, and then those that parse, by name.
