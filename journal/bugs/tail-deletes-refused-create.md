@@ -1,4 +1,4 @@
-# The tail deletes a document for which the promoted site has answered a create with 409
+# The tail deletes a document for which the promoted site has answered a create with 409 (open)
 
 **Found by** a model-run test of the standby site. The old site had deleted the key within the lag. The client took its document for stored, and the tail listed no conflict. The bug is open.
 
