@@ -22,8 +22,8 @@ The first needs cluster version 6, because the counter is part of the replicated
 
 ## Cost
 
-- A 403 for a name, or a 400 for a missing routing value or a version in the future, takes one catalog check and one refresh, which concurrent requests share. The other items of its `_bulk` wait for that. If neither the control plane nor
-  a majority of the witness group answers, it is a 503. A user without the role on any index still gets its 403 at once.
+- A 403 for a name, or a 400 for a missing routing value or a version in the future, takes one catalog check and one refresh, which concurrent requests share. The other items of its `_bulk` wait [briefly](bugs/refused-item-stalls-bulk.md) for that. If neither the control plane nor
+  a majority of the witness group answers, it is a 503, unless a shard executes another item with that name. A user without the role on any index still gets its 403 at once.
 - The name of an index is confirmed too, because an alias may have replaced it.
 - An accepted write reads the clock once more, for [its age](bugs/abandoned-write-waits-for-alias.md), and a `_bulk` makes one pass less over its items.
 

@@ -127,6 +127,14 @@ func TestGroupIsNotAppliedWithoutAnItemThatMayBeRetried(t *testing.T) {
 	client.RequireStatus(200, "PUT /other", "")
 	backend.SetKnownState(outdated)
 	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
-	response := client.RequireStatus(200, "POST /scans/_bulk", `{"index":{"_id":"scan-1","routing":"P1"}}`+"\n{}\n"+`{"index":{"_id":"P1"}}`+"\n{}\n")
-	requireField(t, response, "items.#.index.status", "[503,503]")
+	const body = `{"index":{"_id":"scan-1","routing":"P1"}}` + "\n{}\n" + `{"index":{"_id":"P1"}}` + "\n{}\n"
+	requireField(t, client.RequireStatus(200, "POST /scans/_bulk?atomic=true", body), "items.#.index.status", "[503,503]")
+	// Without atomic=true, the shard confirms the index, so the refusal is final. A recreated index decides about both items.
+	requireField(t, client.RequireStatus(200, "POST /scans/_bulk", body), "items.#.index.status", "[201,400]")
+	backend.SetFaults(apitest.Faults{})
+	client.RequireStatus(200, "DELETE /scans", "")
+	client.RequireStatus(200, "PUT /scans", "")
+	backend.SetKnownState(outdated)
+	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
+	requireField(t, client.RequireStatus(200, "POST /scans/_bulk", body), "items.#.index.status", "[201,201]")
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -13,12 +14,31 @@ import (
 // A name is resolved and authorized in this process's state, which may be old. If the request is then sent, a shard reveals
 // that. A refusal reaches no shard, so it is final only after ConfirmState. See journal/name-resolution.md.
 
+// optionalCheckTimeout bounds the catalog check of TryConfirmState while a leader is known. A loaded cluster answers within it.
+const optionalCheckTimeout = 2 * time.Second
+
 // ConfirmState is ConfirmIndices, once per call. Afterwards GetState has every change of an alias that was acknowledged before the call.
 func (c *IndexResolver) ConfirmState(call *rest.Call) error {
 	if !call.HasCheckedState {
 		call.HasCheckedState, call.StateCheckError = true, c.ConfirmIndices(call.GetDeadline())
 	}
 	return call.StateCheckError
+}
+
+// TryConfirmState is ConfirmState for a call that has other items to send afterwards. It leaves them half of the remaining time,
+// and gives up early if no leader of the control plane is known. After a failure, a later call checks again.
+func (c *IndexResolver) TryConfirmState(call *rest.Call) error {
+	if call.HasCheckedState {
+		return call.StateCheckError
+	}
+	stepTimeout, checkTimeout := time.Until(call.GetDeadline())/4, optionalRefreshTimeout
+	if c.GetLeaderName() != "" {
+		_, _ = c.RefreshState(time.Now().Add(min(optionalRefreshTimeout, stepTimeout))) // The catalog check decides.
+		checkTimeout = optionalCheckTimeout
+	}
+	_, err := c.ConfirmIndexList(time.Now().Add(min(checkTimeout, stepTimeout)))
+	call.HasCheckedState = err == nil
+	return err
 }
 
 // ConfirmRefusal returns the result of evaluate, which reads this process's state. Before a 400 or a 403 it calls ConfirmState,

@@ -54,6 +54,8 @@ type batch struct {
 	pending []pendingItem
 	// refusedItems has the positions of the other unfinished items.
 	refusedItems []int
+	// confirmationError is set if the attempt sends b.pending although the state that refused those items is unconfirmed.
+	confirmationError error
 	// targets has one element per index name of the current attempt, and targetPositions finds it.
 	targets         []target
 	targetPositions map[string]int
@@ -97,7 +99,7 @@ func clearSlice[Element any](slice []Element) []Element {
 
 func (b *batch) resetRequests() {
 	b.pending, b.refusedItems, b.requests = b.pending[:0], b.refusedItems[:0], clearSlice(b.requests)
-	b.targets, b.aliasVersion, b.isAliasOutdated = clearSlice(b.targets), 0, false
+	b.targets, b.aliasVersion, b.isAliasOutdated, b.confirmationError = clearSlice(b.targets), 0, false, nil
 	clear(b.targetPositions)
 	b.writes, b.reads, b.keys = clearSlice(b.writes), clearSlice(b.reads), clearSlice(b.keys)
 }
@@ -148,6 +150,8 @@ func (i *item) newShardError(status int, errorType, format string, arguments ...
 type operation interface {
 	// createsIndex reports whether the item may create its index.
 	createsIndex(item *item) bool
+	// requiresAllItems reports whether a refused item can keep the others from being sent.
+	requiresAllItems() bool
 	// checkItems follows routeItems. It may fail items and remove them from b.pending, or refuse the whole request.
 	checkItems(b *batch) error
 	// executePending sends b.pending, and sets isDone except on items whose shard was deleted or whose alias has changed.
@@ -161,9 +165,11 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 	for attempt, deletionCount := 0, 0; ; attempt++ {
 		h.routeItems(call, b, kind, deadline)
 		if err := kind.checkItems(b); err != nil || len(b.pending) == 0 {
+			b.failUnconfirmedRefusals()
 			return err
 		}
 		err := kind.executePending(h.catalog, call, b, deadline)
+		b.failUnconfirmedRefusals()
 		if err != nil && attempt == 0 {
 			return err
 		}

@@ -93,6 +93,10 @@ func appendGetResult(output []byte, call *rest.Call, item *item) []byte {
 	return append(item.selection.appendMembers(append(output, `,"found":true`...), call, item.index, stored.Source), '}')
 }
 
+func (readOperation) requiresAllItems() bool {
+	return false
+}
+
 func (readOperation) checkItems(*batch) error {
 	return nil
 }

@@ -19,12 +19,15 @@ type target struct {
 	catalog.Resolution
 	// isUsed and createsIndex are set if they hold for any authorized item.
 	isUsed, createsIndex bool
+	// isConfirmedByShard is set once a shard has executed one of the items, and has so accepted the name's meaning.
+	isConfirmedByShard bool
 	// err fails all items. It is from this process's state for an alias, and otherwise from the control plane's.
 	err error
 }
 
 // routeItems authorizes the unfinished items, finds their shards and fills b.pending. If this process's state refuses an item,
 // it confirms that state. If the state has changed, it routes all items again, so that a name has one meaning for them.
+// If the confirmation fails and other items can be sent, it sets b.confirmationError, and their shards may still confirm the state.
 func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadline time.Time) {
 	for attemptCount := 1; ; attemptCount++ {
 		state, isConfirmed, isLastAttempt := h.catalog.GetState(), call.HasCheckedState, attemptCount == maxAttemptCount
@@ -35,8 +38,12 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 		}
 		var confirmationError error
 		if hasStateRefusal := h.assignShards(call, b); hasStateRefusal {
-			confirmationError = h.catalog.ConfirmState(call)
-			if isOutdated := confirmationError == nil && !isConfirmed && h.catalog.GetState() != state; isOutdated && !isLastAttempt {
+			if len(b.pending) > 0 && !kind.requiresAllItems() {
+				b.confirmationError = h.catalog.TryConfirmState(call)
+			} else {
+				confirmationError = h.catalog.ConfirmState(call)
+			}
+			if isOutdated := confirmationError == nil && b.confirmationError == nil && !isConfirmed && h.catalog.GetState() != state; isOutdated && !isLastAttempt {
 				continue
 			} else if isOutdated {
 				confirmationError = catalog.ErrAliasChanged
@@ -86,6 +93,23 @@ func (b *batch) finishRefusedItems(confirmationError error) {
 		item := &b.items[itemIndex]
 		if item.isDone = true; item.isRefusedByState && confirmationError != nil {
 			item.setError(confirmationError)
+		}
+	}
+}
+
+// failUnconfirmedRefusals ends an attempt. It gives b.confirmationError to the refused items of each name that no shard has confirmed.
+func (b *batch) failUnconfirmedRefusals() {
+	if b.confirmationError == nil {
+		return
+	}
+	for _, pending := range b.pending {
+		if item := &b.items[pending.itemIndex]; item.isDone && (item.err == nil || item.err.Status == http.StatusConflict || item.err.Status == http.StatusNotFound) {
+			b.targets[item.target].isConfirmedByShard = true
+		}
+	}
+	for _, itemIndex := range b.refusedItems {
+		if item := &b.items[itemIndex]; item.isRefusedByState && !b.targets[item.target].isConfirmedByShard {
+			item.setError(b.confirmationError)
 		}
 	}
 }
