@@ -168,6 +168,16 @@ func TestFloodOfIndexedSearchesIsRefusedBeforeItsReads(t *testing.T) {
 	}
 }
 
+func TestSmallSearchAnswersIfItsResultsArriveAtTheDeadline(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", indexedByNumber)
+	interceptIndexedReads(t, backend, func(*protocol.Request, *plan.Plan) (uint64, *plan.Partial) {
+		time.Sleep(100 * time.Millisecond)
+		return 0, &plan.Partial{}
+	})
+	client.RequireStatus(200, "POST /scans/_search?timeout=50ms", searchForSeven)
+}
+
 func TestPagesOfOneScrollShareANumber(t *testing.T) {
 	client, backend := startServer(t)
 	client.RequireStatus(200, "PUT /scans", strings.Replace(indexedByNumber, "12", "1", 1))

@@ -1,6 +1,6 @@
 package query
 
-// Budget reserves size further bytes for a request, or fails, as it does for any size after the request's deadline.
+// Budget reserves size further bytes for a request, or fails, as it does for any size soon after the request's deadline.
 // Compile and Merger call it before they allocate, and return its errors. A nil Budget has no limit.
 type Budget func(size int) error
 

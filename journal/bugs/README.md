@@ -88,6 +88,7 @@ Salvage and the manual's repair procedures decided in a client which of two vers
 - [After an upgrade from 0.4.0, the tail listed false conflicts](tail-false-conflicts-after-upgrade.md)
 - [The tail replaced an update that the promoted site had acknowledged as noop](tail-overwrites-noop-update.md)
 - [The import of unproven writes undid a later deletion](unproven-import-revives-deletion.md)
+- [An older copy's salvaged file, imported first, revived a purged deletion](purged-deletion-returns.md)
 
 ## An old or outdated disk that looks current
 
@@ -482,6 +483,7 @@ The cost of a request was not proportional to the size that was charged for it. 
 - [Without a controller majority, one failed node made the healthy nodes grow without bound](stalled-writes-pin-frames.md)
 - [Unlisting a few thousand copies blocks the event loop for seconds, and healthy nodes are declared stalled](unlisted-copies-block-event-loop.md)
 - [A catch-up ignores `--recovery-rate` after a second failure, and stops the writes of shards that have two in-sync copies](urgent-catch-up-floods-replication.md)
+- [A small search got 503 although all of its results had arrived](late-results-fail-small-search.md)
 
 ## Overload that sustains itself
 
@@ -625,6 +627,7 @@ One shard blocked the others, or a cursor or consumer missed a purge, an expiry 
 - [`syncset changes` saved a cursor past lines that the reader of its pipe never stored](changes-lose-lines-of-killed-reader.md)
 - [The example consumer exited when its alias moved](consumer-exits-after-alias-move.md)
 - [The example consumer billed only some shards of an alias's new index](consumer-skips-added-shards.md)
+- [A late consumer of an alias's former index overwrote newer documents in the search cluster](consumer-overwrites-search-copy.md)
 
 ## Commands and proxies that mishandle a failing server
 
@@ -762,6 +765,9 @@ A search read a value otherwise than OpenSearch, or combined reads of different 
 - [`stored_fields` omitted stored values](stored-fields-omit-values.md)
 - [A `terms` aggregation counted an overwritten document twice or never](terms-passes-miscount.md)
 - [A histogram split one day in two if the hosts' time zone databases differed](time-zone-database-differs.md)
+- [Dates that release 0.5.0 found counted as missing after the upgrade](dates-vanish-after-upgrade.md)
+- [A mapping update that omitted `locale`, `copy_to` or `store` hid stored values](mapping-update-drops-fixed-parameters.md)
+- [A date format of release 0.5.0 disabled an index's secondary indexes](refused-format-drops-secondary-indexes.md)
 
 ## A status or log that differs from the behaviour
 

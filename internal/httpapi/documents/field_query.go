@@ -89,11 +89,17 @@ func (s *search) parseFieldQuery(call *rest.Call, body gjson.Result) error {
 	return nil
 }
 
+// maxLateStepCount lets a small search answer if its results arrive at its deadline. A step takes at most milliseconds.
+const maxLateStepCount = 12
+
 // newQueryBudget returns the query.Budget of call.
 func newQueryBudget(call *rest.Call) query.Budget {
-	deadline := call.GetDeadline()
+	deadline, lateStepCount := call.GetDeadline(), 0
 	return func(size int) error {
 		if time.Now().After(deadline) {
+			lateStepCount++
+		}
+		if lateStepCount > maxLateStepCount {
 			return rest.NewError(http.StatusServiceUnavailable, "search_phase_execution_exception", "the search did not finish within its timeout of %s", call.GetTimeout())
 		}
 		return call.ReserveMemory(size)
