@@ -65,7 +65,7 @@ func (e *editor) replicateMetadata(change *protocol.MetadataReplication) *protoc
 	if hasSameSettings {
 		return nil
 	}
-	return e.updateIndex(&protocol.Index{Uuid: index.Uuid, Settings: change.Settings}, nil)
+	return e.updateIndex(&protocol.Index{Uuid: index.Uuid, Settings: change.Settings}, nil, false)
 }
 
 // isIndependentOfOtherIndices reports whether change affects only the settings of index, and is the latest read of those.

@@ -6,7 +6,7 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// GetIndexListVersion returns a number that rises with each new index, each change of aliases and each witness epoch.
+// GetIndexListVersion returns a number that rises with each new index, each change of aliases or mappings, and each witness epoch.
 func (s *State) GetIndexListVersion() uint64 {
 	return s.lastShardID + s.aliasChangeCount + s.Witnesses.GetEpoch()
 }

@@ -19,7 +19,7 @@ const indexPlaceholder = "{index}"
 
 // ErrAliasChanged means that a name must be resolved again, in this process's current state.
 var ErrAliasChanged = rest.NewError(http.StatusServiceUnavailable, "unavailable_shards_exception",
-	"an alias of the request has changed, and its new indices were not known in time; the request was not applied")
+	"an alias or the mappings of the request have changed, and that change was not known in time; the request was not applied")
 
 // aliasTable is the result of GroupIndicesByAlias for one state.
 type aliasTable struct {

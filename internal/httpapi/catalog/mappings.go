@@ -44,12 +44,13 @@ func ValidateMappings(mappings gjson.Result) error {
 }
 
 // CheckMappingUpdate refuses an update that changes the type of one of index's fields, or the meaning of its values.
-func CheckMappingUpdate(index *protocol.Index, update *mapping.Mappings) error {
+// It also returns the result of mapping.Mappings.IsRedefinedBy.
+func CheckMappingUpdate(index *protocol.Index, update *mapping.Mappings) (redefinesFields bool, _ error) {
 	stored, _ := mapping.Parse(jsonvalue.View(index.Settings.Mappings)) // An earlier release may have stored invalid fields.
 	if err := stored.CheckUpdate(update); err != nil {
-		return rest.NewArgumentError("%v in index [%s]", err, index.Name)
+		return false, rest.NewArgumentError("%v in index [%s]", err, index.Name)
 	}
-	return nil
+	return stored.IsRedefinedBy(update), nil
 }
 
 func validateObjectMapping(object gjson.Result, isRoot bool) error {

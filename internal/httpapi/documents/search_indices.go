@@ -55,6 +55,9 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	// It proves nothing about a new index that has got the same alias from a template.
 	s.aliasVersion = catalog.GetAliasVersion(call, state)
 	needsCheck := !isListConfirmed && (s.aliasVersion != 0 || catalog.AllowsMissingIndices(call) || countIndices(reads) < len(indices))
+	if s.fieldQuery != nil { // A shard refuses a plan from before a redefinition of a field.
+		s.aliasVersion = state.Version
+	}
 	result, err := h.executeReads(call, s, reads, needsCheck)
 	if confirmed := h.catalog.GetState(); err == nil && needsCheck && confirmed.GetIndexListVersion() != state.GetIndexListVersion() {
 		if current, expansionError := catalog.ExpandIndices(call, confirmed); expansionError != nil || !slices.Equal(current, indices) {

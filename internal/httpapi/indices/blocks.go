@@ -22,7 +22,7 @@ func (h *handlers) handleAddBlock(call *rest.Call) error {
 		return err
 	}
 	changes := catalog.Settings{catalog.SettingWriteBlock: "true"}
-	indices, err := h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
+	indices, err := h.updateIndices(call, func(index *protocol.Index) (*protocol.AdminRequest, error) {
 		return h.mergeSettings(index, changes, false)
 	})
 	if err != nil {

@@ -3,9 +3,11 @@ package indices
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -31,14 +33,16 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 		return nil
 	}
 	parseUpdate := sync.OnceValues(func() (*mapping.Mappings, error) { return mapping.Parse(body) })
-	_, err = h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
+	isRedefined := map[string]bool{}
+	indices, err := h.updateIndices(call, func(index *protocol.Index) (*protocol.AdminRequest, error) {
 		if len(call.Body) == 0 {
 			return nil, rest.NewValidationError("mapping source is missing")
 		} else if err := cmp.Or(checkDeadline(), reservation.ReserveMerge(index.Settings.Mappings)); err != nil {
 			return nil, err
 		}
 		update, _ := parseUpdate()
-		if err := cmp.Or(catalog.CheckMappingUpdate(index, update), checkDeadline()); err != nil {
+		redefinesFields, err := catalog.CheckMappingUpdate(index, update)
+		if err = cmp.Or(err, checkDeadline()); err != nil {
 			return nil, err
 		}
 		mappings := []byte(cmp.Or(string(index.Settings.Mappings), "{}"))
@@ -54,7 +58,23 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 		if err == nil && settings.IsRoutingRequired != index.Settings.IsRoutingRequired {
 			return nil, rest.NewArgumentError("mapping option [_routing.required] of index [%s] cannot change after its creation", index.Name)
 		}
-		return settings, err
+		request := newUpdateRequest(index, settings)
+		request.RedefinesFields, isRedefined[index.Uuid] = redefinesFields, redefinesFields
+		return request, err
 	})
-	return cmp.Or(err, call.WriteAcknowledged())
+	if err != nil {
+		return err
+	}
+	redefinedIndices := slices.DeleteFunc(slices.Clone(indices), func(index *protocol.Index) bool { return !isRedefined[index.Uuid] })
+	return call.WriteJSON(map[string]bool{"acknowledged": h.waitForMappings(redefinedIndices, call.GetDeadline())})
+}
+
+// waitForMappings reports whether, by the deadline, no search is answered or refused by earlier mappings than this
+// process has. It also runs if they are unchanged, because the request that changed them may have timed out.
+func (h *handlers) waitForMappings(redefinedIndices []*protocol.Index, deadline time.Time) bool {
+	if !h.catalog.GetState().HasVersion(cluster.VersionMappingFences) {
+		return true
+	}
+	_, isFenced := h.catalog.FenceIndices(redefinedIndices, deadline)
+	return isFenced && h.catalog.WaitForWitnesses(deadline)
 }

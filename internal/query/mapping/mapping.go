@@ -4,6 +4,7 @@ package mapping
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -206,17 +207,41 @@ func (m *Mappings) checkAliases(update *Mappings) error {
 	return nil
 }
 
+// iterateCounterparts yields each node of update, and the node of m with its path or nil.
+func (m *Mappings) iterateCounterparts(update *Mappings) iter.Seq2[*node, *node] {
+	return func(yield func(updated, stored *node) bool) {
+		counterparts := map[*node]*node{}
+		for _, updated := range update.ordered {
+			var stored *node
+			if parent := counterparts[updated.parent]; parent != nil || updated.parent == nil {
+				stored = m.nodes[nodeKey{parent, updated.name}]
+			}
+			if stored != nil {
+				counterparts[updated] = stored
+			}
+			if !yield(updated, stored) {
+				return
+			}
+		}
+	}
+}
+
+// IsRedefinedBy reports whether update can change the result of a search that m accepts. That also holds if m
+// already includes update, so that the retry of such an update is recognized.
+func (m *Mappings) IsRedefinedBy(update *Mappings) bool {
+	for updated, stored := range m.iterateCounterparts(update) {
+		if stored != nil && !isContainer(stored.fieldType) || gjson.Get(updated.definition, "copy_to").Exists() {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckUpdate returns an error if update changes the type of a field of m, or a parameter that determines its values.
 // A field that an earlier release stored without a known type can get any.
 func (m *Mappings) CheckUpdate(update *Mappings) error {
-	counterparts := map[*node]*node{}
-	for _, updated := range update.ordered {
-		parent := counterparts[updated.parent]
-		stored := m.nodes[nodeKey{parent, updated.name}]
-		if stored == nil || parent == nil && updated.parent != nil {
-			continue
-		}
-		if counterparts[updated] = stored; !slices.Contains(knownTypes, stored.fieldType) {
+	for updated, stored := range m.iterateCounterparts(update) {
+		if stored == nil || !slices.Contains(knownTypes, stored.fieldType) {
 			continue
 		}
 		if !areTypesCompatible(stored, updated) || updated.fieldType == typeNested && stored.fieldType != typeNested {
