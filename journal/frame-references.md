@@ -23,3 +23,8 @@ The key in a primary's map of the latest entries refers to the frame too, and Go
 ## Not covered
 
 The results of a multi-get refer to their frames until its slowest shard has answered, which its `timeout` bounds.
+
+## Ten minutes under load
+
+Both scripts ran for 600 s with a budget of 512 MiB, at about 30 bulk requests per second, each with one large and one small document. With one full disk, the healthy nodes peaked at 281 MiB.
+With a stalled shard and no controller majority, they peaked at 278 MiB.

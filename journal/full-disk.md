@@ -26,4 +26,4 @@ A start also needed more than its reserve: up to 16 MiB and an inode, for a copy
 - A start must store its incarnation, and each primary an entry of its term. If the file system refuses every write, or has nothing left of the reserve, the process waits and serves no reads.
 - While the write buffers do not fit, each start keeps one small segment and one inode. A program that keeps taking all freed space halved the reserve at each start, from 4 MiB to 128 KiB in six starts. Reads continued in a recycled segment, but an expiry then had no space for its manifest.
 - Recording new damage, or the entries of a torn batch, can need more than the reserve. That start waits too.
-- A quota that `statfs` omits has no watermark. A spare segment can take the space of the freed flush reserve, so writes stopped at 101 of 120 MiB until a restart, an expiry or a deletion.
+- A quota that `statfs` omits has no watermark. A spare segment can take the space of the freed flush reserve, so writes stopped at 101 of 120 MiB until a restart or a deletion. An expiry [often does not help](bugs/expiry-does-not-free-quota.md).

@@ -236,6 +236,8 @@ Flushes, transfers and reserves each counted free space by themselves. [One allo
 - [A reached quota was reported as a hung disk](quota-reported-as-hung-disk.md)
 - [A node exited when it recycled a log segment at its quota](quota-stops-node-at-log-rename.md)
 - [`syncset salvage` hangs and ignores SIGTERM once `$TMPDIR` is full](salvage-hangs-on-full-tmpdir.md)
+- [At a quota, expiry frees no space and writes stay refused](expiry-does-not-free-quota.md)
+- [The flush reserve omits postings, so expired tables stay on a full disk](flush-reserve-omits-postings.md)
 
 ## Placement and rebuilds
 
@@ -268,6 +270,8 @@ A rule for one copy overlooked racks, other moves or a node's earlier failures.
 - [A rebuild released the log copy of a shard's second rack](rebuild-lands-in-promoted-primary-rack.md)
 - [A log copy on a very slow disk is never replaced](slow-log-copy-is-not-replaced.md)
 - [Writes stop for over 2 s when the two lost nodes are part of a majority of the nodes](two-racks-exceed-two-seconds.md)
+- [Adding a secondary index moves primaries to a node that still builds an earlier one, and searches that worked get 503](added-index-hands-off-to-unbuilt-node.md)
+- [A failover together with an election promotes the copies without postings, and they keep their role](election-promotes-unbuilt-node.md)
 
 ## Blaming the wrong node
 
@@ -388,6 +392,8 @@ A node or gateway acted on an old cluster state after a change of users, indices
 - [A repeated creation got its 400 before the template's alias was fenced](repeated-creation-skips-template-fence.md)
 - [A write through an alias reached a recreated index that lacked the alias](stale-alias-writes-to-recreated-index.md)
 - [A process with an old state answered 403 through an alias](stale-process-refuses-alias.md)
+- [Without a controller majority, a refused item delayed or failed the valid items of its `_bulk`](refused-item-stalls-bulk.md)
+- [A process with an old state searched by the former mappings](stale-mappings-answer-searches.md)
 
 ## Expiry and its clock
 
@@ -628,6 +634,7 @@ One shard blocked the others, or a cursor or consumer missed a purge, an expiry 
 - [The example consumer exited when its alias moved](consumer-exits-after-alias-move.md)
 - [The example consumer billed only some shards of an alias's new index](consumer-skips-added-shards.md)
 - [A late consumer of an alias's former index overwrote newer documents in the search cluster](consumer-overwrites-search-copy.md)
+- [A reader that fails after the last line of `syncset changes` loses what it holds](changes-single-run-loses-read-lines.md)
 
 ## Commands and proxies that mishandle a failing server
 

@@ -57,7 +57,7 @@ func TestREADMEListsExactlyTheBugsThatHaveAScript(t *testing.T) {
 }
 
 // heavyAreaPattern matches the scripts that need several cores and up to 10 GB of disk each.
-var heavyAreaPattern = regexp.MustCompile(`^testdata/(disks|load|search)/`)
+var heavyAreaPattern = regexp.MustCompile(`^testdata/(disks|followups|load|search|storage)/`)
 
 func TestExpectedFailures(t *testing.T) { runScripts(t, false) }
 

@@ -24,7 +24,7 @@ var mergeMutations = map[string]patch{
 	"store no origin":                        {mergeDecisionSource, "entry.Origin = write.Origin", ""},
 	"list an older salvaged record":          {mergeDecisionSource, ", offered.isAtOrBefore(storedOrigin):", ":"},
 	"ignore removals after the fork":         {mergeDecisionSource, "case removedSeqNo <= commonSeqNo:", "case removedSeqNo <= commonSeqNo || true:"},
-	"store a record that the shard removed":  {mergeDecisionSource, "case wasStored:", "case false:"},
+	"store a record that the shard removed":  {mergeDecisionSource, "case wasStored:", "case wasStored && false:"},
 	"restore what the shard has deleted":     {mergeDecisionSource, "case storesMissing && offered.seqNo != 0 && ", "case false && "},
 	"restore what another log has deleted":   {mergeDecisionSource, "case storesMissing && offered.seqNo != 0 && ", "case storesMissing && wasStored && "},
 	"take an unflagged record for no repair": {mergeOptionsSource, "case current.VersionFlags&protocol.VersionWasNeverForced == 0:", "case false:"},
