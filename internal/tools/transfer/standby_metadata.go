@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type metadataReplicator struct {
 	aliasWarnings, administratorWarnings rate.Sometimes
 	// shadowedNames are the users of the last warning, as JSON.
 	shadowedNames string
+	// hasConflict is set if the standby has refused the last read, because other metadata was stored after it.
+	hasConflict bool
 }
 
 func (m *metadataReplicator) confirmSource(requestTime time.Time) {
@@ -57,6 +60,8 @@ func (m *metadataReplicator) followMetadata(ctx context.Context) error {
 			nextTime = time.Now().Add(refusalRetryDelay)
 		} else if err != nil {
 			return fmt.Errorf("replication of users and settings has stopped, and the target keeps its documents: %w", err)
+		} else if m.hasConflict { // At the same phase of pollInterval, another replicator's commit can overtake every read.
+			nextTime, m.hasConflict = time.Now().Add(rand.N(pollInterval)), false
 		}
 		if !timeutil.SleepFor(ctx, time.Until(nextTime)) {
 			return nil
@@ -93,6 +98,7 @@ func (m *metadataReplicator) copyMetadata(ctx context.Context, timeout time.Dura
 	source.Content = m.latest.Content
 	response, isStored, err := m.storeMetadata(ctx, timeout, source, target)
 	if !isStored {
+		m.hasConflict = err == nil
 		return err
 	}
 	logConflictingUsers(response)
