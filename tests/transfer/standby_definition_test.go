@@ -161,3 +161,19 @@ func TestTailStaysPendingIfDocumentsHaveExpiredBeforeItRaisesTheRetention(t *tes
 	}
 	f.requireTargetValue("/_syncset/standby/scans", "tail", "pending")
 }
+
+func TestTailOfASecondIndexDoesNotRestoreARemovedAlias(t *testing.T) {
+	f := startStandbyFixture(t, `"number_of_shards":1`)
+	f.source.RequireIndex("next", 1, 0)
+	f.replicateUntilEqual()
+	stopReplicator := startKillable(t, exec.Command(testcluster.GetExecutable(t), f.getReplicateArguments("--index=next")...))
+	waitForText(t, "caught_up", func() string { return f.getTargetValue("/_syncset/standby/next", "shards.0.state") })
+	stopReplicator()
+	f.requireOutput("is promoted", f.getPromoteArguments())
+	f.requireOutput("is promoted", f.getPromoteArguments("--index=next"))
+	f.source.RequireStatus(http.StatusOK, http.MethodPost, "/_aliases", `{"actions":[{"add":{"indices":["scans","next"],"aliases":["kept","removed"]}},{"add":{"index":"next","alias":"own"}}]}`)
+	f.requireOutput("0 conflicts", f.getRecoveryArguments())
+	f.target.RequireStatus(http.StatusOK, http.MethodPost, "/_aliases", `{"actions":[{"remove":{"indices":["scans","next"],"alias":"removed"}}]}`)
+	f.requireOutput("0 conflicts", f.getRecoveryArguments("--index=next"))
+	f.requireTargetValue("/_alias", "[scans.aliases.@keys,next.aliases.@keys]", `[["kept"],["kept","own"]]`)
+}

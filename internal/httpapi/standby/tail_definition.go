@@ -84,16 +84,18 @@ func planDefinitionMerge(state *cluster.State, index *protocol.Index, source *pr
 	shared, promotion := index.StandbyPromotion.SharedDefinitionHashes, m.next.StandbyPromotion
 	names := slices.Concat(slices.Collect(maps.Keys(current)), slices.Collect(maps.Keys(offered)), slices.Collect(maps.Keys(shared)))
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		// If this site still has the shared retention, mergePart decides first, and the next plan sees its result.
+		hasChangedAtBothSites := shared != nil && offered.hashPart(name) != shared[name] && current.hashPart(name) != shared[name]
+		if name == catalog.SettingRetention && hasChangedAtBothSites && mayHaveExpiredDocuments(index) {
+			promotion.HasExpiredRetainedDocuments = true
+		}
 		var err error
 		switch {
 		case shared != nil && offered.hashPart(name) == shared[name]:
 		case current[name] == offered[name] && shared != nil: // A repeated recovery must not undo a later change.
 			promotion.SharedDefinitionHashes[name] = offered.hashPart(name)
-			if name == catalog.SettingRetention && mayHaveExpiredDocuments(index) {
-				promotion.HasExpiredRetainedDocuments = true
-			}
 		case current[name] == offered[name]:
-		case shared != nil && current.hashPart(name) != shared[name]:
+		case hasChangedAtBothSites:
 			err = errors.New("both sites have changed it")
 		case shared == nil && name != catalog.SettingRetention: // In doubt the longer retention applies, because an expiry is final.
 			err = errors.New("the index was promoted before cluster version 6, so either site may have changed it")
@@ -195,8 +197,30 @@ func (m *definitionMerge) listReplicatedIndices() (names []string) {
 	return names
 }
 
+// planSharedAliases returns the next change that marks an alias of the recovered index as shared in another index's pending
+// tail, or nil. That tail would otherwise add the alias again after a client has removed it.
+func (m *definitionMerge) planSharedAliases() *protocol.StandbyPromotionChange {
+	for _, offered := range m.source.AliasIndices {
+		other := m.state.GetOpenIndex(offered.GetName())
+		if other.GetStandbyPromotion().GetSharedDefinitionHashes() == nil || other.Name == m.next.Name || !cluster.IsTailPending(other) ||
+			other.StandbyMetadata.GetSourceClusterId() != m.source.ClusterId {
+			continue
+		}
+		currentParts, offeredParts, promotion := listIndexParts(other), listDefinitionParts(nil, nil, offered.Aliases), proto.CloneOf(other.StandbyPromotion)
+		for _, alias := range m.source.Aliases {
+			if name := getAliasPartName(alias.GetName()); offeredParts[name] != "" && currentParts[name] == offeredParts[name] {
+				promotion.SharedDefinitionHashes[name] = offeredParts.hashPart(name)
+			}
+		}
+		if !proto.Equal(promotion, other.StandbyPromotion) {
+			return &protocol.StandbyPromotionChange{IndexUuid: other.Uuid, Expected: other.StandbyPromotion, Replacement: promotion}
+		}
+	}
+	return nil
+}
+
 func (m *definitionMerge) buildRequest(index *protocol.Index) *protocol.AdminRequest {
-	switch {
+	switch otherChange := m.planSharedAliases(); {
 	case !proto.Equal(m.next.Settings, index.Settings):
 		update := &protocol.Index{Uuid: index.Uuid, Settings: m.next.Settings}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: update}, ExpectedSettings: index.Settings}
@@ -206,6 +230,8 @@ func (m *definitionMerge) buildRequest(index *protocol.Index) *protocol.AdminReq
 			change.Indices = append(change.Indices, &protocol.Index{Uuid: next.Uuid, Aliases: next.Aliases})
 		}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeAliases{ChangeAliases: change}}
+	case otherChange != nil:
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeStandbyPromotion{ChangeStandbyPromotion: otherChange}}
 	case !proto.Equal(m.next.StandbyPromotion, index.StandbyPromotion):
 		change := &protocol.StandbyPromotionChange{IndexUuid: index.Uuid, Expected: index.StandbyPromotion, Replacement: m.next.StandbyPromotion}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeStandbyPromotion{ChangeStandbyPromotion: change}}

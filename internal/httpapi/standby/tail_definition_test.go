@@ -54,3 +54,26 @@ func TestTailKeepsTheFieldsThatTheOldSiteHasLost(t *testing.T) {
 		t.Errorf("request=%v and unmergedChanges=%q, expected only a report of the mappings", request, unmergedChanges)
 	}
 }
+
+func TestTailReportsExpiredDocumentsIfBothSitesHaveChangedTheRetention(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{ClusterVersion: cluster.LatestVersion})
+	buildSettings := func(retention string) *protocol.IndexSettings {
+		definition := catalog.Definition{Settings: catalog.Settings{catalog.SettingRetention: retention}}
+		settings, err := definition.Resolve(state)
+		testutil.RequireNoError(t, err)
+		return settings
+	}
+	for _, test := range []struct {
+		offeredRetention string
+		watermarkNs      int64
+		isExpected       bool
+	}{{"30d", 1, true}, {"60d", 1, true}, {"90d", 1, true}, {"30d", -1, false}, {"10s", 1, false}} {
+		index := &protocol.Index{Name: "scans", Settings: buildSettings("10s")}
+		index.StandbyPromotion = newPendingTail(state, index)
+		index.Settings, index.ExpiryWatermarkNs = buildSettings("60d"), &test.watermarkNs
+		request, _ := planDefinitionMerge(state, index, &protocol.SourceMetadata{Settings: catalog.FormatReplicatedSettings(buildSettings(test.offeredRetention))})
+		if request.GetChangeStandbyPromotion().GetReplacement().GetHasExpiredRetainedDocuments() != test.isExpected {
+			t.Errorf("%+v: request=%v", test, request)
+		}
+	}
+}
