@@ -37,6 +37,8 @@ const (
 	MergeMayLowerVersion
 	// MergeChecksRecord makes a purge check ask about the record of its key, instead of the whole shard.
 	MergeChecksRecord
+	// MergeRequiresProof limits MergeChecksRecord to a record that the checked copy is proven to have had.
+	MergeRequiresProof
 )
 
 // SetMerge makes w a merge of a record that has version. origin is empty if it is not known.

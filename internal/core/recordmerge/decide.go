@@ -31,7 +31,7 @@ const (
 func Decide(write *protocol.Write, current *protocol.Document, target *partition.Summary) Decision {
 	offered, targetHistory := decodeOrigin(write.Origin), target.GetLineage()
 	if offered.seqNo == purgeCheckSeqNo && write.HasMergeOption(protocol.MergeChecksRecord) {
-		return decideRecordCheck(offered, current, target)
+		return decideRecordCheck(offered, current, target, write.HasMergeOption(protocol.MergeRequiresProof))
 	} else if offered.seqNo == purgeCheckSeqNo {
 		return decidePurgeCheck(offered, target)
 	}

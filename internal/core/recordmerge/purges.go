@@ -51,8 +51,13 @@ func (s *Selector) NewRemovalOrigin() protocol.Origin {
 	return removal.encodeOrigin()
 }
 
-// decideRecordCheck is decidePurgeCheck for one record, whose key the copy of check lacks.
-func decideRecordCheck(check origin, current *protocol.Document, target *partition.Summary) Decision {
+// decideRecordCheck is decidePurgeCheck for one record, whose key the copy of check lacks. Without requiresProof it also
+// selects records of other shards, if they precede the terms that check has.
+func decideRecordCheck(check origin, current *protocol.Document, target *partition.Summary, requiresProof bool) Decision {
+	stored := origin{seqNo: current.SeqNo, history: target.GetLineage()}
+	if requiresProof && !stored.isAtOrBefore(check) && !decodeOrigin(current.Origin).isAtOrBefore(check) {
+		return Conflict
+	}
 	isInherited := current.SeqNo <= countSharedEntries(target.GetLineage(), check.history) && current.SeqNo < check.purgeHorizon
 	if current.IsLive && (isInherited || check.mayHavePurgedDeletionOf(decodeOrigin(current.Origin))) {
 		return decidePurgeCheck(check, target)

@@ -25,12 +25,12 @@ const (
 type mergeOptions struct {
 	origin protocol.Origin
 	// originVersionType is empty if the size of the version tells whether it is external.
-	originVersionType                                                string
-	storesMissing, prefersHigherVersion, keepsExisting, checksRecord bool
+	originVersionType                                                               string
+	storesMissing, prefersHigherVersion, keepsExisting, checksRecord, requiresProof bool
 }
 
 // mergeParameters are the names that mergeOptions.setOption knows.
-var mergeParameters = []string{"origin", "origin_version_type", "store_missing", "prefer_higher_version", "keep_existing", "check_record"}
+var mergeParameters = []string{"origin", "origin_version_type", "store_missing", "prefer_higher_version", "keep_existing", "check_record", "require_proof"}
 
 // setOption reports whether name is one of mergeParameters, and whether its value is valid.
 func (o *mergeOptions) setOption(name, value string) (isKnown bool, err error) {
@@ -49,6 +49,8 @@ func (o *mergeOptions) setOption(name, value string) (isKnown bool, err error) {
 		o.keepsExisting, err = parseBool(name, value)
 	case "check_record":
 		o.checksRecord, err = parseBool(name, value)
+	case "require_proof":
+		o.requiresProof, err = parseBool(name, value)
 	default:
 		return false, nil
 	}
@@ -69,6 +71,7 @@ func (o *mergeOptions) applyTo(write *protocol.Write, version uint64) {
 	write.SetMergeOption(protocol.MergeHasExternalVersion, IsExternalVersion(o.originVersionType, version))
 	write.SetMergeOption(protocol.MergePrefersHigherVersion, o.prefersHigherVersion)
 	write.SetMergeOption(protocol.MergeChecksRecord, o.checksRecord)
+	write.SetMergeOption(protocol.MergeRequiresProof, o.requiresProof)
 	write.SetMergeOption(protocol.MergeKeepsExisting, o.keepsExisting)
 	if o.keepsExisting && write.Action == protocol.ActionIndex {
 		write.Action = protocol.ActionCreate // A primary of release 0.5.0 ignores the option.

@@ -47,12 +47,17 @@ func (m *importer) sendPurgeChecks(ctx context.Context) error {
 	}
 	var reports []error
 	for exportID, checks := range failedChecks {
-		const remedy = "delete those that the whole file of that copy has no line for, unless a client has written them since, or they were unreadable there"
+		const remedy = "delete those of that shard that the whole file of that copy has no line for, unless a client has written them since, or they were unreadable there"
 		report := fmt.Errorf("%w: the copy of line %d has purged tombstones, and the index has documents from an older copy of that shard", ErrPurgedDeletions, checks[0].lineNumber)
-		if remainingCount, err := m.resolveUnlistedDocuments(ctx, checks, exportID); err != nil {
+		counts, err := m.resolveUnlistedDocuments(ctx, checks, exportID)
+		if err != nil {
 			reports = append(reports, fmt.Errorf("%w; %s; the import could not list them: %w", report, remedy, err))
-		} else if remainingCount > 0 {
-			reports = append(reports, fmt.Errorf("%w; of the %d that are listed above, %s", report, remainingCount, remedy))
+		} else if counts.namedCount > 0 {
+			reports = append(reports, fmt.Errorf("%w; of the %d that are listed above, %s", report, counts.namedCount, remedy))
+		}
+		if counts.unprovenCount > 0 {
+			reports = append(reports, fmt.Errorf("%w: the copy of line %d has purged tombstones, and no history is proven for %d documents that the input has no line for; "+
+				"they may be live documents of other shards, so delete only one that you know to have been deleted", ErrPurgedDeletions, checks[0].lineNumber, counts.unprovenCount))
 		}
 	}
 	return errors.Join(reports...)

@@ -47,6 +47,8 @@ type record struct {
 	keyChecksum   uint64
 	// checksRecord makes a purge check ask about the record of its key.
 	checksRecord bool
+	// requiresProof limits that check to a record that the salvaged copy is proven to have had.
+	requiresProof bool
 	// isDeletion is set for a tombstone, which has no source.
 	isDeletion bool
 	// wasVersionLowered is set if an earlier record of the key had a higher version.

@@ -48,41 +48,59 @@ func (k *salvagedKeys) isComplete() bool {
 	return k.removalOrigin != "" && k.checksum == k.expectedChecksum
 }
 
+// unlistedCounts counts the documents that remain although a salvaged copy may have removed them.
+type unlistedCounts struct {
+	// namedCount of them are proven to have been in that copy. The unprovenCount others can be of another shard.
+	namedCount, unprovenCount int
+}
+
 // resolveUnlistedDocuments reads each shard that fails one of checks, which have exportID. It deletes the documents that the input proves
 // removed, and reports those that it only may have removed.
-func (m *importer) resolveUnlistedDocuments(ctx context.Context, checks []record, exportID uint64) (remainingCount int, err error) {
+func (m *importer) resolveUnlistedDocuments(ctx context.Context, checks []record, exportID uint64) (total unlistedCounts, err error) {
 	slices.Sort(m.salvagedKeys.hashes)
-	isListed := func(r record) bool { return m.salvagedKeys.hasKey(&r, exportID) }
 	reader := &exporter{session: m.session}
 	reader.pageDocumentCount.Store(maxPageDocumentCount)
+	unprovenCounts := map[bool]int{} // The key is whether the shard has a document of the input.
 	for shard := 0; shard == 0 || shard < reader.shardCount; shard++ {
-		for after, hasMore := "", true; hasMore; {
-			page := reader.readChunk(ctx, shard, after)
-			if page.err != nil {
-				return 0, fmt.Errorf("read shard %d: %w", shard, page.err)
-			}
-			stored, err := parseStoredKeys(page.lines)
-			if err != nil {
-				return 0, err
-			}
-			if after == "" && len(stored) > 0 {
-				results, err := m.sendMerges(ctx, buildChecks(checks, stored[:1], false))
-				if err != nil {
-					return 0, err
-				} else if !slices.ContainsFunc(results, isSuperseded) {
-					break
-				}
-			}
-			for unlisted := range slices.Chunk(slices.DeleteFunc(stored, isListed), maxUnlistedBatchCount) {
-				count, err := m.resolveBatch(ctx, checks, unlisted)
-				if remainingCount += count; err != nil {
-					return 0, err
-				}
-			}
-			after, hasMore = page.after, page.after != ""
+		counts, hasListedKey, err := m.resolveShard(ctx, reader, shard, checks, exportID)
+		if err != nil {
+			return unlistedCounts{}, err
 		}
+		total.namedCount += counts.namedCount
+		unprovenCounts[hasListedKey] += counts.unprovenCount
 	}
-	return remainingCount, nil
+	// If the input's documents are in some shards, the unproven ones of the others are not from the salvaged shard.
+	_, hasListedKey := unprovenCounts[true]
+	total.unprovenCount = unprovenCounts[hasListedKey]
+	return total, nil
+}
+
+func (m *importer) resolveShard(ctx context.Context, reader *exporter, shard int, checks []record, exportID uint64) (counts unlistedCounts, hasListedKey bool, err error) {
+	isListed := func(r record) bool { return m.salvagedKeys.hasKey(&r, exportID) }
+	for after, hasMore := "", true; hasMore; {
+		page := reader.readChunk(ctx, shard, after)
+		if page.err != nil {
+			return counts, false, fmt.Errorf("read shard %d: %w", shard, page.err)
+		}
+		stored, err := parseStoredKeys(page.lines)
+		if err != nil {
+			return counts, false, err
+		}
+		if after == "" && len(stored) > 0 {
+			results, err := m.sendMerges(ctx, buildChecks(checks, stored[:1], false))
+			if err != nil || !slices.ContainsFunc(results, isSuperseded) {
+				return counts, false, err
+			}
+		}
+		hasListedKey = hasListedKey || slices.ContainsFunc(stored, isListed)
+		for unlisted := range slices.Chunk(slices.DeleteFunc(stored, isListed), maxUnlistedBatchCount) {
+			if err := m.resolveBatch(ctx, checks, unlisted, &counts); err != nil {
+				return counts, false, err
+			}
+		}
+		after, hasMore = page.after, page.after != ""
+	}
+	return counts, hasListedKey, nil
 }
 
 // hasKey reports whether the key of r has a line with exportID, or one without an origin. It requires sorted hashes.
@@ -130,7 +148,7 @@ func (m *importer) selectOutdated(ctx context.Context, checks, deletions []recor
 }
 
 // resolveBatch leaves each decision to the primary, which deletes only a record of the salvaged copy's own history.
-func (m *importer) resolveBatch(ctx context.Context, checks, unlisted []record) (remainingCount int, err error) {
+func (m *importer) resolveBatch(ctx context.Context, checks, unlisted []record, counts *unlistedCounts) error {
 	outdated, err := m.selectOutdated(ctx, checks, unlisted)
 	if err == nil && m.salvagedKeys.isComplete() && !m.options.KeepsExisting {
 		if err = m.deleteDocuments(ctx, outdated); err == nil {
@@ -138,14 +156,24 @@ func (m *importer) resolveBatch(ctx context.Context, checks, unlisted []record) 
 		}
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
+	provingChecks := slices.Clone(checks)
+	for i := range provingChecks {
+		provingChecks[i].requiresProof = true
+	}
+	named, err := m.selectOutdated(ctx, provingChecks, outdated)
+	if err != nil {
+		return err
+	}
+	counts.namedCount += len(named)
+	counts.unprovenCount += len(outdated) - len(named)
 	if m.options.OnUnlisted != nil {
-		for _, remaining := range outdated {
+		for _, remaining := range named {
 			m.options.OnUnlisted(remaining.id, remaining.routing)
 		}
 	}
-	return len(outdated), nil
+	return nil
 }
 
 func (m *importer) deleteDocuments(ctx context.Context, deletions []record) error {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"syncset/internal/core/document"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
@@ -75,6 +76,66 @@ func TestLaterFileRemovesOrNamesPurgedDeletions(t *testing.T) {
 			assertImportResult(t, server.URL, latest, ImportResult{Unchanged: 2})
 			assertImportResult(t, server.URL, outdated, ImportResult{Unchanged: 3, Superseded: len(deletedIDs)})
 			server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/deleted-0", "")
+		}
+	}
+}
+
+// formatLongHistory returns the whole file of a copy of shardNumber whose documents precede the terms that an origin keeps.
+func formatLongHistory(shardNumber byte, termCount, purgeHorizon uint64, ids ...string) string {
+	history := lineage.Lineage{Last: protocol.Position{Term: termCount, SeqNo: 100 * termCount}}
+	for term := uint64(1); term <= termCount; term++ {
+		history.Terms = append(history.Terms, protocol.LineageElement{Position: protocol.Position{Term: term, SeqNo: 100*term - 99}, ID: protocol.TermID{shardNumber + 1, byte(term)}})
+	}
+	selector := recordmerge.NewSelector([]recordmerge.Copy{{
+		History: history, CommittedSeqNo: history.Last.SeqNo, Summary: partition.Summary{PurgeHorizon: purgeHorizon}, HasAllRecords: true,
+	}})
+	var lines []byte
+	var checksum uint64
+	for index, id := range ids {
+		stored := protocol.Document{Position: protocol.Position{Term: 1, SeqNo: uint64(2 + index)}, Key: protocol.NewKey("", id), Version: 1 << 40, IsLive: true, Source: []byte("{}")}
+		lines = documents.AppendSalvagedLine(lines, &stored, selector.SelectRecords([]recordmerge.Record{{Document: stored}})[0].Offered)
+		checksum += recordmerge.HashKey(stored.Key)
+	}
+	if purgeHorizon != 0 {
+		lines = documents.AddRemovalProof(lines, selector.NewRemovalOrigin(), checksum)
+	}
+	return string(lines)
+}
+
+func TestImportNeitherNamesNorDeletesDocumentsOfAnotherShard(t *testing.T) {
+	settings := &protocol.IndexSettings{ShardCount: 2, RoutingShardCount: document.GetDefaultRoutingShardCount(2)}
+	var idsByShard [2][]string
+	for number := 0; len(idsByShard[0]) < 2 || len(idsByShard[1]) < 2; number++ {
+		shard := document.GetShardNumber(settings, fmt.Sprint(number))
+		idsByShard[shard] = append(idsByShard[shard], fmt.Sprint(number))
+	}
+	ownShard := document.GetShardNumber(settings, "deleted")
+	keptID, otherIDs := idsByShard[ownShard][0], idsByShard[1-ownShard][:2]
+	for name, test := range map[string]struct {
+		shardCount           int
+		termCount            uint64
+		keepsExisting        bool
+		expectedUnlistedIDs  []string
+		expectedDeletedCount int
+		expectedError        string
+	}{
+		"the same shards":    {2, 21, false, nil, 1, ""},
+		"one shard":          {1, 21, false, nil, 1, "no history is proven for 2 "},
+		"--keep-existing":    {2, 21, true, []string{"deleted"}, 0, "of the 1 that are listed"},
+		"no shared term ids": {2, 40, false, nil, 0, "no history is proven for 1 "},
+	} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		server.RequireStatus(http.StatusOK, "PUT /scans", fmt.Sprintf(`{"settings": {"number_of_shards": %d}}`, test.shardCount))
+		assertImportResult(t, server.URL, formatLongHistory(0, 20, 0, keptID, "deleted")+formatLongHistory(1, 20, 0, otherIDs...), ImportResult{Imported: 4})
+		var unlistedIDs []string
+		options := ImportOptions{Options: buildOptions(server.URL), Concurrency: 1, KeepsExisting: test.keepsExisting, PrefersHigherVersion: !test.keepsExisting, OnRejected: func(int, error) {}}
+		options.OnUnlisted = func(id, _ string) { unlistedIDs = append(unlistedIDs, id) }
+		result, err := Import(t.Context(), options, strings.NewReader(formatLongHistory(0, test.termCount, 2050, keptID)))
+		if result.Deleted != test.expectedDeletedCount || !slices.Equal(unlistedIDs, test.expectedUnlistedIDs) || (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+			t.Errorf("%s: result=%+v, err=%v and unlistedIDs=%q, expected %+v", name, result, err, unlistedIDs, test)
+		}
+		for _, id := range append(otherIDs, keptID) {
+			assertSource(t, server, id, "{}")
 		}
 	}
 }

@@ -202,6 +202,7 @@ func (m *importer) listMergeParameters(r *record) (parameters [][2]string) {
 	addParameter(r.kind != kindSalvaged, "store_missing", "true")
 	addParameter(m.options.PrefersHigherVersion && (r.kind == kindSalvaged || r.kind == kindRestored), "prefer_higher_version", "true")
 	addParameter(r.checksRecord, "check_record", "true")
+	addParameter(r.requiresProof, "require_proof", "true")
 	addParameter(m.options.KeepsExisting, "keep_existing", "true")
 	return parameters
 }
