@@ -188,7 +188,7 @@ Each bug that was found in `99148f8` or later has a file in `bugs/`, with [an in
 ## Independent checks and reviews (model-labelled)
 
 - Tests before cluster version 6, of [the API](tests/api-before-version-6.md), [the procedures](tests/procedures-before-version-6.md) and [replication](tests/replication-before-version-6.md)
-- Tests of its fixes, with second readings: [imports](tests/imports-and-migration-at-version-6.md), [the standby](tests/standby-and-users-at-version-6.md), [disks](tests/disks-and-limits-at-version-6.md), [racks](tests/racks-and-requests-at-version-6.md) and [searches](tests/aliases-and-searches-at-version-6.md)
+- Tests of its fixes, with second readings: [imports](tests/imports-and-migration-at-version-6.md), [the standby](tests/standby-and-users-at-version-6.md), [disks](tests/disks-and-limits-at-version-6.md), [the fixes of their finds](tests/follow-up-fixes-at-version-6.md), [racks](tests/racks-and-requests-at-version-6.md) and [searches](tests/aliases-and-searches-at-version-6.md)
 - [A second reading of cluster version 5](tests/second-reading-of-version-5.md)
 - [A second reading of the last changes to checks](tests/second-reading-of-the-last-checks.md)
 - [A test of log copies](tests/log-copies.md)

@@ -23,7 +23,7 @@ spec:
       enableServiceLinks: false
       containers:
         - name: init
-          image: syncset:0.5.0
+          image: syncset:0.6.0
           args:
             - init
             - --tls-dir=/etc/syncset/tls

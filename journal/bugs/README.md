@@ -89,6 +89,7 @@ Salvage and the manual's repair procedures decided in a client which of two vers
 - [The tail replaced an update that the promoted site had acknowledged as noop](tail-overwrites-noop-update.md)
 - [The import of unproven writes undid a later deletion](unproven-import-revives-deletion.md)
 - [An older copy's salvaged file, imported first, revived a purged deletion](purged-deletion-returns.md)
+- [The import of a salvaged shard named live documents of other shards, and advised deleting them](import-names-live-documents-as-deleted.md)
 
 ## An old or outdated disk that looks current
 
@@ -760,6 +761,10 @@ The tail, the move and the metadata each covered only some changes. See [the pro
 - [The tail of a finalized source never reached a site of release 0.5.0](tail-fails-at-released-standby.md)
 - [A search returned a part of an atomic group during the recovery of a tail](tail-splits-atomic-group.md)
 - [One unavailable shard blocked the whole tail](tail-waits-for-every-shard.md)
+- [A resent create at a promoted standby emptied the stored document](refused-create-erases-document.md)
+- [With a very short retention, the replicators of several indices starve each other](short-retention-starves-replicator.md)
+- [The tail closed without reporting expired documents if the new site had chosen another retention](tail-closes-after-two-retention-raises.md)
+- [The tail of a second index brought back an alias that the promoted site had removed](tail-restores-removed-alias.md)
 
 ## Searches that parse or count differently
 

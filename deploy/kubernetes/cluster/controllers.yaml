@@ -55,7 +55,7 @@ items:
           enableServiceLinks: false
           containers:
             - name: controller
-              image: syncset:0.5.0
+              image: syncset:0.6.0
               args:
                 - controller
                 - --name=$(POD_NAME)

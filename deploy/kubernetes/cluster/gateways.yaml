@@ -49,7 +49,7 @@ items:
           enableServiceLinks: false
           containers:
             - name: gateway
-              image: syncset:0.5.0
+              image: syncset:0.6.0
               args:
                 - gateway
                 - --http-listen=0.0.0.0:9200

@@ -66,7 +66,7 @@ items:
           enableServiceLinks: false
           containers:
             - name: node
-              image: syncset:0.5.0
+              image: syncset:0.6.0
               args:
                 - node
                 - --name=$(POD_NAME)
